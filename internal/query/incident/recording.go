@@ -292,7 +292,9 @@ func (rec *recording) trips() (all []simkernel.Trip) {
 	add := func(e *inspect.Event, sent int64, instead abi.FaultKind) {
 		if from := rec.lives[e.Peer]; from != nil && !rec.clients[e.Peer] && !rec.clients[e.Process] && e.Method != nil {
 			at := e.Record.Time
-			all = append(all, simkernel.Trip{From: from.Process.Service, To: e.Process, Method: *e.Method, Reply: e.Reply, Latency: at - sent, Delivered: at, Instead: instead})
+			all = append(all, simkernel.Trip{
+				From: from.Process.Service, FromCluster: from.Process.Cluster, To: e.Process, Method: *e.Method, Reply: e.Reply, Latency: at - sent, Delivered: at, Instead: instead,
+			})
 		}
 	}
 	for _, m := range rec.story() {

@@ -30,9 +30,14 @@ func hostsOf(from, to *baseline.Life) [2]string { return [2]string{from.Process.
 // A quiet connection's nearest may be seconds away, in a stall that is long over. So unless it is
 // fresh, it counts for no more than the nearest between the same two hosts.
 func (s *socket) latencyTo(to *socket, sent int64) int64 {
+	latency, _ := s.estimateLatency(to, sent)
+	return latency
+}
+
+func (s *socket) estimateLatency(to *socket, sent int64) (_ int64, source latencySource) {
 	const fresh = 50_000 // µs
 	if latency := s.untaggedLatency(); latency != 0 {
-		return latency
+		return latency, measured
 	}
 	n := &s.owner.world.network
 	var own baseline.Trips
@@ -43,9 +48,13 @@ func (s *socket) latencyTo(to *socket, sent int64) int64 {
 	trip, ok := own.Nearest(sent)
 	if !ok {
 		back := routes(to.owner.Life, s.owner.Life)
-		trip.Latency = cmp.Or(baseline.Median(known[there[0]]), baseline.Median(known[there[1]]), baseline.Median(known[back[1]]), nearby)
+		trip.Latency = cmp.Or(baseline.Median(known[there[0]]), baseline.Median(known[there[1]]), baseline.Median(known[back[1]]))
 	}
 	if !ok || sent < trip.Sent-fresh || sent > trip.Sent+trip.Latency+fresh {
+		source = borrowed
+		if !ok && trip.Latency == 0 {
+			trip.Latency, source = nearby, unmeasured
+		}
 		if other, ok := n.trips[hostsOf(s.owner.Life, to.owner.Life)].Nearest(sent); ok {
 			trip.Latency = min(trip.Latency, other.Latency)
 		}
@@ -54,7 +63,7 @@ func (s *socket) latencyTo(to *socket, sent int64) int64 {
 		s.owner.list(s.owner.last.Seq, "the network", "a message was held up for 0.1 s or more, as others then were in the recording; "+
 			"stalls and overload are only roughly copied, so timeouts and races may come out otherwise whatever the change")
 	}
-	return trip.Latency
+	return trip.Latency, source
 }
 
 // controlLatency is how long a packet with no bytes takes to reach s's peer: half of a handshake, a close or a reset. On a real network that is the

@@ -1,6 +1,7 @@
 package simkernel
 
 import (
+	"strings"
 	"testing"
 
 	"reprise.dev/reprise/internal/rerun/baseline"
@@ -120,5 +121,61 @@ func TestACloseAcrossClustersTakesAsLongAsItDidLive(t *testing.T) {
 				t.Errorf("%s: the %s's reset takes %d µs, want %d", c.name, closer, s.peer.resetAt-300*ms, 2*c.want)
 			}
 		}
+	}
+}
+
+func TestALatencyThatTheRecordingDoesNotShowIsAGuess(t *testing.T) {
+	trip := func(sent, latency int64) baseline.Trip { return baseline.Trip{Sent: sent * ms, Latency: latency * ms} }
+	cut := baseline.Trips{trip(500, 40), trip(1000, 1500), trip(3000, 40)}
+	for name, c := range map[string]struct {
+		own, others baseline.Trips
+		sent        int64
+		guess       string
+	}{
+		"on a quiet link":          {own: baseline.Trips{trip(100, 40)}, sent: 5000},
+		"to an unheard cluster":    {sent: 5000, guess: "distance"},
+		"before a cut":             {own: baseline.Trips{trip(100, 40)}, others: cut, sent: 400},
+		"into it":                  {own: baseline.Trips{trip(100, 40)}, others: cut, sent: 1500, guess: "down"},
+		"after it":                 {own: baseline.Trips{trip(100, 40)}, others: cut, sent: 2600},
+		"beside one slow reader":   {own: baseline.Trips{trip(100, 40)}, others: append(baseline.Trips{trip(1200, 40)}, cut...), sent: 1500},
+		"held as it was":           {own: cut, sent: 1000},
+		"after the only one, held": {own: cut[1:2], sent: 4000, guess: "held up at another time"},
+	} {
+		client, server := lifeOf("client", "a"), lifeOf("server", "b")
+		client.Process.Cluster, server.Process.Cluster, client.Writes = "us", "eu", map[uint64]*baseline.Write{}
+		for i, trips := range []baseline.Trips{c.own, c.others} {
+			from, to := opening(int32(4+i), abi.Stream), opening(int32(4+i), abi.Stream)
+			from.Life, to.Life, from.Peer, to.Peer, to.Trips = client, server, to, from, trips
+			client.Openings, server.Openings = append(client.Openings, from), append(server.Openings, to)
+			for _, trip := range trips {
+				client.Writes[uint64(len(client.Writes))] = &baseline.Write{Time: trip.Sent, From: from, To: to, ReadAt: trip.Sent + trip.Latency}
+			}
+		}
+		w, ps := changed(client, server)
+		s := w.network.sockets[client.Openings[0]]
+		ps[0].leftLog = true
+		s.arrivalOf(s.peer, c.sent*ms)
+		if got := guessOf(ps[0]); !strings.Contains(got, c.guess) || (got == "") != (c.guess == "") {
+			t.Errorf("%s, the guess is %q", name, got)
+		}
+	}
+}
+
+func guessOf(p *process) (why string) {
+	for _, d := range p.doubts {
+		if d.Decisive {
+			why += d.Why
+		}
+	}
+	return why
+}
+
+func TestAScriptKnowsHowFarApartItsClustersAre(t *testing.T) {
+	near, far := lifeOf("near", "a"), lifeOf("far", "b")
+	near.Process.Cluster, far.Process.Cluster = "us", "ap"
+	w, _ := changed(near, far)
+	w.script = &Script{Trips: []Trip{{FromCluster: "us", To: "near", Latency: 200}, {FromCluster: "us", To: "far", Latency: 90 * ms}}}
+	if there, back, unknown := w.quickestBetween("us", "ap"), w.quickestBetween("ap", "us"), w.quickestBetween("us", "eu"); there != 90*ms || back != there || unknown != 0 {
+		t.Errorf("the latencies are %d, %d and %d µs", there, back, unknown)
 	}
 }

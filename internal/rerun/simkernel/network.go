@@ -21,6 +21,7 @@ type network struct {
 	latencies    map[route][]int64              // sorted
 	handshakes   map[route][]int64              // sorted; how long the recorded dials from one cluster to another took
 	trips        map[[2]string]baseline.Trips   // from one host to another
+	cuts         map[route][]cut                // by linksBetween
 	untagged     map[*baseline.Opening]*socket  // the other ends of recorded dials that had no tags, as far as addresses tell
 	translations map[string][]*baseline.Opening // by dialled address, a connection of each of its servers
 	refused      map[string]bool                // addresses that have been dialled in step, and refused
@@ -66,6 +67,7 @@ func (w *World) buildNetwork() {
 			}
 		}
 	}
+	n.cuts = w.findCuts()
 	for _, samples := range n.latencies {
 		slices.Sort(samples)
 	}

@@ -51,11 +51,13 @@ type Route struct {
 
 // A Trip is how long one recorded RPC message took.
 type Trip struct {
-	From    string `json:"from"` // a service
-	To      string `json:"to"`   // a process
-	Method  string `json:"method"`
-	Reply   bool   `json:"reply,omitempty"`
-	Latency int64  `json:"latency_us"`
+	From string `json:"from"` // a service
+	To   string `json:"to"`   // a process
+	// FromCluster is empty in a file of 0.8.
+	FromCluster string `json:"from_cluster,omitempty"`
+	Method      string `json:"method"`
+	Reply       bool   `json:"reply,omitempty"`
+	Latency     int64  `json:"latency_us"`
 	// Delivered is its recorded time. Unless that is 0, it comes no earlier, which repeats any stall of its sender too.
 	Delivered int64 `json:"delivered_us,omitempty"`
 	// Instead, if not 0, is the injected fault that befell it: abi.Drop or abi.Error.
@@ -206,11 +208,22 @@ type scriptedTrips struct {
 	hasMade []bool
 }
 
+// quickestBetween returns the least latency of the script's trips between two clusters, either way, or 0.
+func (w *World) quickestBetween(a, b string) (least int64) {
+	for _, t := range w.script.Trips {
+		to := w.latest[t.To]
+		if to != nil && t.Instead == 0 && (t.FromCluster == a && to.Process.Cluster == b || t.FromCluster == b && to.Process.Cluster == a) {
+			least = min(cmp.Or(least, t.Latency), t.Latency)
+		}
+	}
+	return least
+}
+
 // holdForTrip makes r the wait of a message for its latency, if q would deliver one, and reports whether it does.
-// A message takes the first trip like it that has not been made, or else as long as the quickest from that service.
+// A message takes the first trip like it that has not been made, or else as long as the quickest from that cluster or that service.
 func (p *process) holdForTrip(q *Question, r *abi.Record) bool {
 	s, _ := p.descriptors[q.FD].(*socket)
-	if len(p.trips) == 0 || q.Op != abi.OpDeliver || q.Flags&abi.Collect != 0 || s == nil || s.peer == nil || r.Time < p.world.storyAt {
+	if p.world.script == nil || q.Op != abi.OpDeliver || q.Flags&abi.Collect != 0 || s == nil || s.peer == nil || r.Time < p.world.storyAt {
 		return false
 	}
 	delivery, anyone := *r, new(faultmatch.Party)
@@ -237,6 +250,13 @@ func (p *process) holdForTrip(q *Question, r *abi.Record) bool {
 	}
 	if !befalls(cmp.Or(trip.Instead, abi.Delay)) {
 		return false
+	}
+	if from := s.peer.owner.Process; next < 0 && from.Cluster != p.Process.Cluster {
+		if latency := p.world.quickestBetween(from.Cluster, p.Process.Cluster); latency != 0 {
+			trip.Latency = latency
+		} else if quickest < longWait/10 { // that of a service which is in several clusters may be from this one
+			p.assume(from.Name, "a message came from a cluster whose distance the incident does not show, and took no time")
+		}
 	}
 	if next >= 0 {
 		p.hasMade[next] = true
