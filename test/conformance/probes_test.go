@@ -129,6 +129,10 @@ func TestAMappingThatIsWatchedByNameShowsAWriter(t *testing.T) {
 	tryWithoutFanotify(t, probe{name: "mapped-many-changed", fallback: "segment-1123", lasting: true})
 }
 
+func TestWhatAServiceClosesLeavesNothingBehind(t *testing.T) {
+	tryProbes(t, probe{name: "churn", anyHoles: true})
+}
+
 func TestAPrivateMappingCanGrow(t *testing.T) {
 	tryProbes(t, probe{name: "mapped-private-grown"}, probe{name: "mapped-private-unprotected"})
 }
