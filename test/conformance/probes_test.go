@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"cmp"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -130,7 +131,7 @@ func TestAMappingThatIsWatchedByNameShowsAWriter(t *testing.T) {
 }
 
 func TestWhatAServiceClosesLeavesNothingBehind(t *testing.T) {
-	tryProbes(t, probe{name: "churn", anyHoles: true})
+	tryProbes(t, probe{name: "churn", anyHoles: true}, probe{name: "traces", env: fmt.Sprint("BASE=", abi.OffHeapBase)})
 }
 
 func TestAPrivateMappingCanGrow(t *testing.T) {

@@ -46,7 +46,9 @@ func repriseMmap(hint unsafe.Pointer, size uintptr, prot, flags, fd int32, offse
 	at, pages := uint64(uintptr(hint)), uint64(alignUp(size, shim.PageSize))
 	fixed, inHeap := flags&_MAP_FIXED != 0, shim.HeapBase <= at && at < shim.OffHeapBase
 	if !fixed && !inHeap {
-		at = atomic.Xadd64(&repriseMemory[shim.OffHeap].End, int64(pages)) - pages
+		if at = repriseReuse(pages); at == 0 {
+			at = atomic.Xadd64(&repriseMemory[shim.OffHeap].End, int64(pages)) - pages
+		}
 	}
 	p, errno := sysMmap(unsafe.Pointer(uintptr(at)), size, prot, flags|_MAP_FIXED, fd, offset)
 	switch heap := &repriseMemory[shim.Heap]; {
@@ -66,6 +68,45 @@ func repriseMmap(hint unsafe.Pointer, size uintptr, prot, flags, fd int32, offse
 		mapped.End = max(mapped.End, at+pages)
 	}
 	return p, errno
+}
+
+// repriseFreed has ranges outside the heap that the runtime has unmapped, each as its first page's number and then its count of pages.
+// The tracer takes and frees buffers without end, and every checkpoint must scan all the addresses that were ever used.
+var repriseFreed struct {
+	count  atomic.Uint32 // of those that are not 0
+	ranges [4096]atomic.Uint64
+}
+
+const repriseFreedSizeBits = 24
+
+// repriseNoteFreed follows an munmap. A range that finds no place is never used again.
+//
+//go:nosplit
+func repriseNoteFreed(p unsafe.Pointer, size uintptr) {
+	at, pages := uint64(uintptr(p)), uint64(alignUp(size, shim.PageSize))/shim.PageSize
+	if at < shim.OffHeapBase || at >= atomic.Load64(&repriseMemory[shim.OffHeap].End) || pages == 0 || pages>>repriseFreedSizeBits != 0 {
+		return
+	}
+	for i := range repriseFreed.ranges {
+		if r := &repriseFreed.ranges[i]; r.Load() == 0 && r.CompareAndSwap(0, at/shim.PageSize<<repriseFreedSizeBits|pages) {
+			repriseFreed.count.Add(1)
+			return
+		}
+	}
+}
+
+// repriseReuse takes a freed range of just some size, and returns its address, or 0.
+//
+//go:nosplit
+func repriseReuse(size uint64) uint64 {
+	for i := 0; i < len(repriseFreed.ranges) && repriseFreed.count.Load() != 0; i++ {
+		r := &repriseFreed.ranges[i]
+		if freed := r.Load(); freed != 0 && freed%(1<<repriseFreedSizeBits)*shim.PageSize == size && r.CompareAndSwap(freed, 0) {
+			repriseFreed.count.Add(-1)
+			return freed >> repriseFreedSizeBits * shim.PageSize
+		}
+	}
+	return 0
 }
 
 // repriseNoteGap is called before the runtime makes some of its heap fault.

@@ -9,13 +9,39 @@ import (
 	"net/http/httptest"
 	"os"
 	"runtime"
+	"runtime/trace"
+	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
 	. "example.com/programs/program"
 )
 
-func init() { probes["churn"] = churn }
+func init() {
+	probes["churn"] = churn
+	probes["traces"] = traceOften
+}
+
+// traceOften says whether the runtime's own memory, which in a recorded process lies in the terabyte from BASE on, keeps moving up.
+func traceOften() {
+	base := Must(strconv.ParseUint(os.Getenv("BASE"), 10, 64))
+	var first, last uint64
+	for i := range 60 {
+		Check(trace.Start(io.Discard))
+		for line := range strings.Lines(string(Must(os.ReadFile("/proc/self/maps")))) {
+			var start, end uint64
+			if Must(fmt.Sscanf(line, "%x-%x", &start, &end)); start-base < 1<<40 {
+				last = end
+			}
+		}
+		if trace.Stop(); i == 10 {
+			first = last
+		}
+	}
+	say("it moved up:", last > first+4<<20)
+	pause()
+}
 
 // churn opens, uses and closes things of every kind that the shim keeps something for. It says what that has left behind.
 func churn() {
