@@ -39,6 +39,7 @@ var programs = []program{
 	{name: "lockosthread", from: plain, racy: true},
 	{name: "spins", from: plain, racy: true},
 	{name: "computes", from: plain, racy: true},
+	{name: "sharedrand", from: plain},
 	{name: "maps", from: plain, racy: true},
 	{name: "pool", from: plain, racy: true},
 	{name: "finalizers", from: plain, racy: true},

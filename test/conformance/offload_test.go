@@ -67,7 +67,7 @@ func TestOffloadedGoroutinesReplay(t *testing.T) {
 
 func TestOffloadedGoroutinesMayShareAGenerator(t *testing.T) {
 	t.Parallel()
-	_, w := program{name: "sharedrand", from: plain}.recordUntilOffloaded(t, "sharedrand", alwaysOffload)
+	_, w := named("sharedrand").recordUntilOffloaded(t, "sharedrand", alwaysOffload)
 	wantMemoryVerified(t, w)
 }
 
