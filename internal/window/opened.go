@@ -120,13 +120,21 @@ func (w *Window) Root() *Window {
 	return w
 }
 
-// Extended opens the extension of some name, if it has been written.
+// Extended opens the extension of some name, if it has been written and is sound. One that is damaged is only a cache
+// to fill again, and says nothing of the window.
 func (w *Window) Extended(name string) (*Window, error) {
 	extension, err := OpenAny(w.Cache(name))
-	if err == nil {
-		extension.parent = w
+	if err != nil {
+		return nil, err
 	}
-	return extension, err
+	extension.parent = w
+	if verified, _ := w.verified.Load(name); verified != extension.Hash {
+		if err := extension.packs.Verify(context.Background(), func(int, []byte) error { return nil }); err != nil {
+			return nil, err
+		}
+		w.verified.Store(name, extension.Hash)
+	}
+	return extension, nil
 }
 
 // ExtendWith opens the extension of some name. If there is none yet, it first has write make one in a folder.

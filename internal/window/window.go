@@ -41,7 +41,8 @@ type Window struct {
 	Hash format.Hash // that of the manifest, and so of everything
 
 	dir       string
-	parent    *Window // of an extension
+	parent    *Window  // of an extension
+	verified  sync.Map // by name, the Hash of each extension that was found sound
 	packs     *packs.Reader
 	remote    func(format.Hash) ([]byte, error) // in a Remote, it takes the place of packs
 	processes map[format.ProcessID]*Process
