@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** `noteDestroyed` ignored a chunk that fewer than a quorum listed, however few had answered, and `look` took a failed listing for an empty one. An opened window was never taken for a copy.
 
-**Fix.** A window is replaced only if a quorum of every group answers, its time has not expired, and no recorder at all lists a chunk that it needs. An opened window counts once its cache holds segments.
+**Fix.** A window is replaced only if a quorum of every group answers, its time has not expired, and no recorder at all lists a chunk that it needs. An opened window counts once its cache holds segments, and a lazy window covers no pulled one.
 
 **Test.** `TestTimeWhoseChunksAreGoneIsListedAsLost` in `internal/store/catalog`, and `TestAnOpenedWindowThatHasFetchedExpiredTimeIsNotReplaced`.
 

@@ -39,7 +39,7 @@ func testTimeWhoseChunksAreGoneIsListedAsLost(t *testing.T) {
 	}
 	dir := t.TempDir()
 	writeManifest(t, dir, window.Manifest{Version: window.Version, From: p.at(5), To: p.at(6), Processes: []*window.Process{{Process: format.Process{ID: 1}}}})
-	replace := func() error { return p.mayReplace(t.Context(), dir, &window.Manifest{From: p.at(10), To: p.at(11)}) }
+	replace := func() error { return p.mayReplace(t.Context(), dir, &window.Manifest{From: p.at(10), To: p.at(11)}, false) }
 	awaitState(seal.Sealed)
 
 	p.recorders.StopAll()
@@ -72,6 +72,10 @@ func testTimeWhoseChunksAreGoneIsListedAsLost(t *testing.T) {
 	awaitState(seal.Lost)
 	if err := replace(); !strings.Contains(fmt.Sprint(err), "the only copy") {
 		t.Errorf("replacing that window while two recorders are down: %v", err)
+	}
+	story := &window.Manifest{From: p.at(4), To: p.at(7), Processes: []*window.Process{{Process: format.Process{ID: 1}}}}
+	if err := p.mayReplace(t.Context(), dir, story, true); !strings.Contains(fmt.Sprint(err), "the only copy") {
+		t.Errorf("replacing it with a lazy window of a wider time: %v", err)
 	}
 	p.recorders.Start("us-2")
 	p.recorders.Start("us-3")

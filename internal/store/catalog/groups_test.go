@@ -174,3 +174,16 @@ func testTheTimeThatARestoredGroupLacksIsListedAsLost(t *testing.T) {
 		t.Errorf("the pin is %+v: %v", pins[0], err)
 	}
 }
+
+func TestARefusalNamesTheGroupThatIsDownAndDoesNotOfferItsOwnSpan(t *testing.T) {
+	t.Parallel()
+	m := newMove(t)
+	m.want(m.Config, seal.Sealed, seal.Open)
+	m.Stop("new")
+	c := must.Get(Open(m.Config))
+	defer c.Close()
+	_, _, err := c.plan(t.Context(), Request{Span: between(m.at+10, m.at+20)})
+	if r, ok := errors.AsType[*Refusal](err); !ok || len(r.Nearest) > 0 || !strings.Contains(fmt.Sprint(r.Unread), "group new") {
+		t.Errorf("got %#v", err)
+	}
+}

@@ -19,7 +19,7 @@ func (c *Catalog) openWindow(ctx context.Context, r Request) (*window.Manifest, 
 		return nil, 0, err
 	}
 	opened := m.AsOpened(window.Opened{Partial: r.Partial, AcceptAbsent: r.AcceptAbsent, Reads: r.Reads})
-	if err := c.mayReplace(ctx, r.Dir, opened); err != nil {
+	if err := c.mayReplace(ctx, r.Dir, opened, true); err != nil {
 		return nil, 0, err
 	}
 	size, err := window.WriteOpened(r.Dir, opened)
