@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"strings"
@@ -10,7 +11,6 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/client"
-	"reprise.dev/reprise/internal/window"
 )
 
 // A verdict goes by summaries, and so knows nothing of a chunk that has lost all its copies. A pull that finds
@@ -109,13 +109,19 @@ func (c *Catalog) knowsAllLosses(v *view) bool {
 	return true
 }
 
-// triesDestroyed reports whether a pull is planned as if no chunk were lost. One that fetches everything finds out for itself. A window
-// that was opened before a loss still answers whatever needs no lost chunk.
-func (r Request) triesDestroyed() bool {
-	if r.opened != nil {
-		return !slices.ContainsFunc(r.opened.Missing, func(g window.Gap) bool { return strings.Contains(g.Cause, chunkDestroyed) })
+// awaitOpened is await for a window that was opened. If that was before some chunk was lost, it is planned as it was then, so that
+// it still answers whatever does not need the chunk.
+func (c *Catalog) awaitOpened(ctx context.Context, r Request) (*view, *survey, error) {
+	v, s, err := c.await(ctx, r)
+	if r.opened == nil || len(c.destroyed) > 0 { // the pull has asked for the chunks, and knows
+		return v, s, err
 	}
-	return r.fetchesAll
+	refusal, isRefused := errors.AsType[*Refusal](err)
+	if isRefused && lacksAChunk(refusal.Span) || err == nil && len(v.destroyed) > 0 && !s.planned.Fulfils(r.opened) {
+		r.triesDestroyed = true
+		return c.await(ctx, r)
+	}
+	return v, s, err
 }
 
 // lacksAChunk reports whether a span has a hole because a chunk was destroyed.

@@ -39,8 +39,11 @@ func testTimeWhoseChunksAreGoneIsListedAsLost(t *testing.T) {
 	}
 	dir := t.TempDir()
 	writeManifest(t, dir, window.Manifest{Version: window.Version, From: p.at(5), To: p.at(6), Processes: []*window.Process{{Process: format.Process{ID: 1}}}})
-	replace := func() error { return p.mayReplace(t.Context(), dir, &window.Manifest{From: p.at(10), To: p.at(11)}, false) }
+	replace := func() error {
+		return p.mayReplace(t.Context(), dir, &window.Manifest{From: p.at(10), To: p.at(11)}, false)
+	}
 	awaitState(seal.Sealed)
+	opened := must.Get(p.overviewOf(t.Context(), Request{Span: between(p.at(5), p.at(6))})).AsOpened(window.Opened{})
 
 	p.recorders.StopAll()
 	p.recorders.SweepEvery = time.Second
@@ -64,6 +67,10 @@ func testTimeWhoseChunksAreGoneIsListedAsLost(t *testing.T) {
 	opening.Partial = true
 	if m, _, err := p.Pull(t.Context(), opening); err != nil || m.Complete() {
 		t.Errorf("opening what is left of it gives no gap: %v", err)
+	}
+
+	if _, err := p.PlanOpened(t.Context(), opened, Request{}); err != nil {
+		t.Errorf("a window that was opened before the loss answers nothing: %v", err)
 	}
 
 	// The one recorder that is left is believed, and is not enough to show that a window can be had again.

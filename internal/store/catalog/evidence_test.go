@@ -53,7 +53,7 @@ func newTenants(dice *rand.Rand) []tenant {
 
 func holds(s seal.Stretch, t int64) bool { return s.From <= t && t < s.To }
 
-func (h tenant) summaries(id format.ProcessID, began int64) (all []format.Summary) {
+func (h tenant) summaries(id format.ProcessID, began, lasts int64) (all []format.Summary) {
 	r := format.Report{Process: format.Process{ID: id, Name: h.name, Host: h.name, Cluster: "us"}}
 	s, stated := format.Summary{Since: began}, began
 	var segment uint64
@@ -75,7 +75,7 @@ func (h tenant) summaries(id format.ProcessID, began int64) (all []format.Summar
 		}
 		all, s, r.Runs, r.Images = append(all, s), format.Summary{Since: through}, nil, nil
 	}
-	for t := int64(0); t < cmp.Or(h.ends, careersLast); t += flushEvery {
+	for t := int64(0); t < cmp.Or(h.ends, lasts); t += flushEvery {
 		end := t + flushEvery
 		if t == h.born {
 			r.Next, r.Runs = 1, []format.Run{{From: began + t + 1, To: began + t + 1}}
@@ -119,18 +119,19 @@ func (h tenant) summaries(id format.ProcessID, began int64) (all []format.Summar
 type tenancy struct {
 	past
 	tenants []tenant
+	lasts   int64
 	turn    int64
 }
 
-func storeTenants(t *testing.T, tenants []tenant) *tenancy {
+func storeTenants(t *testing.T, lasts int64, tenants []tenant) *tenancy {
 	f := recordertest.NewSmall(t, "us")
 	f.Config.CheckpointEvery, f.Judge = time.Minute, Judge
 	f.StartAll()
-	y := &tenancy{past: past{must.Get(Open(f.Config)), f, (time.Now().UnixMicro() - careersLast - minute) / minute * minute}, tenants: tenants}
+	y := &tenancy{past: past{must.Get(Open(f.Config)), f, (time.Now().UnixMicro() - lasts - minute) / minute * minute}, tenants: tenants, lasts: lasts}
 	t.Cleanup(y.Close)
 	var items []client.Item
 	for i, h := range tenants {
-		for _, s := range h.summaries(format.ProcessID(i+1), y.began) {
+		for _, s := range h.summaries(format.ProcessID(i+1), y.began, lasts) {
 			items = append(items, client.Note(client.TopicSummaries, s.Time, s.Encode()))
 		}
 	}
@@ -142,7 +143,7 @@ func storeTenants(t *testing.T, tenants []tenant) *tenancy {
 func (y *tenancy) publish(t *testing.T, returned bool) {
 	m := seal.Manifest{Cluster: "us", Stored: map[string]int64{}}
 	for _, h := range y.tenants {
-		m.Roster, m.Stored[h.name] = m.Roster.Join(h.name, y.began), y.began+cmp.Or(h.ends, h.away.From, careersLast)
+		m.Roster, m.Stored[h.name] = m.Roster.Join(h.name, y.began), y.began+cmp.Or(h.ends, h.away.From, y.lasts)
 		if h.ends != 0 {
 			m.Roster = m.Roster.Remove(h.name, y.began+h.ends+10*second, false)
 		}
@@ -150,11 +151,11 @@ func (y *tenancy) publish(t *testing.T, returned bool) {
 			m.Roster = m.Roster.Remove(h.name, y.began+h.away.From, h.born > 0)
 		}
 		if h.away.To != 0 && returned {
-			m.Roster, m.Stored[h.name] = m.Roster.Join(h.name, y.began+h.away.To), y.began+careersLast
+			m.Roster, m.Stored[h.name] = m.Roster.Join(h.name, y.began+h.away.To), y.began+y.lasts
 		}
 	}
 	y.turn++
-	m.Roster = m.Roster.Close(y.began + careersLast + y.turn)
+	m.Roster = m.Roster.Close(y.began + y.lasts + y.turn)
 	storeManifest(t, y.recorders.Dial(config.RoleRecorder).Cluster("us"), m.Roster.Through, m)
 }
 
@@ -163,10 +164,11 @@ func (y *tenancy) wantTheTruth(t *testing.T, how string, m *window.Manifest) {
 	t.Helper()
 	span := seal.Stretch{From: m.From - y.began, To: m.To - y.began}
 	for _, h := range y.tenants {
-		ran := seal.Stretches{{From: h.born + 1, To: cmp.Or(h.ends, careersLast) - 10}}.Without(seal.Stretches{{From: h.paused.From - 10, To: h.paused.To}})
+		ran := seal.Stretches{{From: h.born + 1, To: cmp.Or(h.ends, y.lasts) - 10}}.Without(seal.Stretches{{From: h.paused.From - 10, To: h.paused.To}})
 		has := slices.ContainsFunc(m.Processes, func(p *window.Process) bool { return p.Name == h.name })
 		named := slices.ContainsFunc(m.Missing, func(g window.Gap) bool { return g.Process == h.name && g.Level == format.LevelMissing })
-		if len(ran.Within(span.From, span.To)) > 0 && !has && !named || named && h.ends == 0 && h.away.To == 0 {
+		mayLack := h.ends != 0 || h.away.To != 0 || h.paused.To-h.paused.From > y.settings.RunUp().Microseconds()
+		if len(ran.Within(span.From, span.To)) > 0 && !has && !named || named && !mayLack {
 			t.Fatalf("%v is %s with %s: %v, and with the gaps %v", span, how, h.name, has, m.Missing)
 		}
 		if h.unstated.To != 0 && overlap(h.unstated, span) && !strings.Contains(fmt.Sprint(m.Inventories), "script") {
@@ -183,7 +185,7 @@ func says(m *window.Manifest) string {
 // wantAgreement checks that whatever is listed as sealed can be opened and pulled, and that both say what a wider window does.
 func (y *tenancy) wantAgreement(t *testing.T, dice *rand.Rand, earlier []*window.Manifest) (opened []*window.Manifest) {
 	t.Helper()
-	last := y.began + careersLast - 20*second
+	last := y.began + y.lasts - 20*second
 	_, all, err := y.awaitPlan(t.Context(), Request{Span: between(y.began+minute, last), Partial: true, reportsNoSeal: true})
 	must.Do(t, err)
 	var moments []int64
@@ -226,7 +228,12 @@ func TestEveryReaderHasTheSameEvidence(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			recordertest.InVirtualTime(t, func(t *testing.T) {
 				dice := rand.New(rand.NewPCG(seed, 3))
-				y := storeTenants(t, newTenants(dice))
+				tenants, lasts := newTenants(dice), careersLast
+				if seed%4 == 3 { // a pause and an absence outlast the longest run-up
+					tenants, lasts = tenants[2:4], 26*minute
+					tenants[0].away.To, tenants[0].born, tenants[1].paused.To = tenants[0].away.To+14*minute, tenants[0].born+14*minute, tenants[1].paused.To+14*minute
+				}
+				y := storeTenants(t, lasts, tenants)
 				y.publish(t, false)
 				earlier := y.wantAgreement(t, dice, nil)
 				y.planAll(t)
@@ -242,7 +249,7 @@ func TestEveryReaderHasTheSameEvidence(t *testing.T) {
 // A host is lost, and another's process starts in a later page.
 func TestASelectionIsMatchedOnceForItsSpan(t *testing.T) {
 	recordertest.InVirtualTime(t, func(t *testing.T) {
-		y := storeTenants(t, []tenant{{name: "late", born: 11 * minute}, {name: "lost", ends: 20 * second}})
+		y := storeTenants(t, careersLast, []tenant{{name: "late", born: 11 * minute}, {name: "lost", ends: 20 * second}})
 		y.publish(t, true)
 		only, span := seal.Selection{"late"}, seal.Stretch{From: y.began + 1, To: y.began + careersLast - 20*second}
 		spans, _, err := y.SpansOf(t.Context(), time.Hour, only)
@@ -259,7 +266,7 @@ func TestASelectionIsMatchedOnceForItsSpan(t *testing.T) {
 func TestTimeWhoseStatementIsGoneIsUnwatched(t *testing.T) {
 	h := tenant{name: "unstated", unstated: seal.Stretch{From: minute, To: 2 * minute}}
 	var summaries []*format.Summary
-	for _, s := range h.summaries(1, minute) {
+	for _, s := range h.summaries(1, minute, careersLast) {
 		if len(s.Statement.Allowed) == 0 {
 			summaries = append(summaries, &s)
 		}
@@ -272,7 +279,7 @@ func TestTimeWhoseStatementIsGoneIsUnwatched(t *testing.T) {
 
 func TestAPinnedWindowLooksBackOnceOtherTimeHasExpired(t *testing.T) {
 	recordertest.InVirtualTime(t, func(t *testing.T) {
-		y := storeTenants(t, []tenant{{name: "booking"}})
+		y := storeTenants(t, careersLast, []tenant{{name: "booking"}})
 		y.publish(t, true)
 		r := Request{Span: between(y.at(3.5), y.at(4))}
 		must.Do(t, y.Pin(t.Context(), "incident", y.at(3.5), y.at(4)))

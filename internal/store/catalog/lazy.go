@@ -90,7 +90,7 @@ func (c *Catalog) SourceOf(ctx context.Context, m *window.Manifest, fetched func
 // orBySummaries returns a source that turns to a plan's summaries once a fetcher has missed some chunk. An archive files a chunk
 // under the date of its summary, which the fetcher only guesses. That of a backlog may be long before its events, or long after.
 func (c *Catalog) orBySummaries(m *window.Manifest, guessing *fetcher) window.Source {
-	r := Request{Span: between(m.From, m.To), Only: m.Only, Partial: true, outOfTime: true, reportsNoSeal: true, fetchesAll: true}
+	r := Request{Span: between(m.From, m.To), Only: m.Only, Partial: true, outOfTime: true, reportsNoSeal: true, triesDestroyed: true}
 	var mu sync.Mutex
 	var informed *fetcher
 	inform := func(ctx context.Context) (*fetcher, error) {
