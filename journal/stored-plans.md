@@ -114,7 +114,7 @@ The cost to the recorder is the third row, once an epoch. At full size that is a
 - **A whole replay or check still reads all its summaries,** on the worker that leads it, to make the exact plan. Ten invented minutes took 108 core-seconds, 38 s on 8 threads, and 5 GB. The stored plans could supply all but the two ends.
 - **The newest minute or two have no plan,** nor have the epochs since a loss for about a minute after the host's removal.
 - The sealer takes over a core of one recorder at full size.
-- Plans expire with their time, and are neither pinned nor archived. A lost chunk has all time up to the last that needs it judged afresh, and a group that cannot be read has all time.
+- Plans expire with their time unless it is pinned, and are not archived. A lost chunk has all time up to the last that needs it judged afresh, and a group that cannot be read has all time.
 
 ## Tests
 

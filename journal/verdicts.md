@@ -76,6 +76,5 @@ The simulation's operator pulls partial windows, and windows of one process, dur
 - **Retention could keep an overdue process's host alone,** with the one epoch of the others. And each distinct epoch in which such a process needs senders costs a verdict about three minutes of every host's summaries.
 - **Seals of single processes are not stored.** They follow from evidence that is on a quorum, so they never turn broken, but they show as open while a cluster that they need is out of reach. Nor are more than 1,024 spans stored.
 - **A cluster that cannot be read** holds back any wildcard, since no other cluster knows its processes' names.
-- **A chunk that is destroyed unnoticed fails a partial pull** as it does a whole one. The verdict goes by summaries, and could instead be made again without that chunk.
 - **`--process` holds a needed sender to the end of its segment,** and so whatever that needs. In a dense fleet that is nearly everything.
 - **`why` says `unknown` for all unrelated events of a window that lacks any,** even far from the gap.

@@ -295,3 +295,20 @@ func TestAPinnedWindowLooksBackOnceOtherTimeHasExpired(t *testing.T) {
 		}
 	})
 }
+
+func TestThePlansOfPinnedTimeStandOnceOtherTimeHasExpired(t *testing.T) {
+	recordertest.InVirtualTime(t, func(t *testing.T) {
+		y := storeTenants(t, careersLast, []tenant{{name: "booking"}})
+		y.publish(t, true)
+		y.planAll(t)
+		must.Do(t, y.Pin(t.Context(), "incident", y.at(2.5), y.at(6.5)))
+		must.Eventually(t, "moving the horizon", func() error {
+			_, err := retention.Advance(t.Context(), y.recorders.Dial(config.RoleRecorder).Cluster("us"), y.at(10))
+			return err
+		})
+		y.parsed = nil
+		if _, err := y.overviewOf(t.Context(), Request{Span: between(y.at(3.5), y.at(5.5))}); err != nil || y.parsed != nil {
+			t.Errorf("opening it read %d summaries: %v", len(y.parsed), err)
+		}
+	})
+}

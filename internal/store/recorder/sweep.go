@@ -323,6 +323,12 @@ func (s *sweeper) isNearAPin(from, to int64) bool {
 	})
 }
 
+// isPlanOfAPin reports whether an item is part of the stored plan of an epoch that ends in pinned time. Without those, a pin opens slowly.
+func (s *sweeper) isPlanOfAPin(l *api.Label) bool {
+	isPlan := l.Topic == client.TopicPlans || l.Topic == client.TopicOverviews || l.Topic == client.TopicPlanPieces
+	return isPlan && slices.ContainsFunc(s.pins, func(p retention.Pin) bool { return p.From <= l.Time && l.Time <= p.To })
+}
+
 // examine works out when a pack is due, and returns its items that nothing needs from a time on.
 func (s *sweeper) examine(number uint64, expiry int64) (expired []*api.Label, err error) {
 	residents, err := s.disk.Residents(number)
@@ -371,6 +377,8 @@ func (s *sweeper) neededUntil(r disk.Resident, written int64) (int64, error) {
 	l := r.Label
 	switch {
 	case s.pinned[api.ID(l.Id)] || l.Topic == retention.TopicPins || l.Topic == client.TopicAudit || l.Topic == client.TopicHandovers:
+		return forever, nil
+	case s.isPlanOfAPin(l):
 		return forever, nil
 	case l.Topic == client.TopicSeals:
 		return 0, nil

@@ -125,6 +125,30 @@ func testWhatHasExpiredGoesUnlessItIsPinnedOrNeeded(t *testing.T) {
 	p.awaitOnly(0, 1, 2, 3, 6, 7)
 }
 
+func TestAPinKeepsThePlansOfItsTime(t *testing.T) {
+	recordertest.InVirtualTime(t, func(t *testing.T) {
+		p := newPast(t, often)
+		us := p.f.Dial(config.RoleRecorder).Cluster("us")
+		must.Do(t, retention.Add(t.Context(), p.c, "incident", p.now-6*day-1e6, p.now-6*day+1e6))
+		topics := []string{client.TopicPlans, client.TopicOverviews, client.TopicPlanPieces}
+		for _, topic := range topics {
+			for hours := range int64(20) { // the latest of each topic are always kept
+				must.Do(t, us.Put(t.Context(), client.Note(topic, p.now-hours*day/24, fmt.Append(nil, topic, hours))))
+			}
+			must.Do(t, us.Put(t.Context(), client.Note(topic, p.now-6*day, []byte(topic+" pinned")), client.Note(topic, p.now-5*day, chunk(200_000).Body)))
+		}
+		p.restart(84*time.Hour, 0)
+		for _, topic := range topics {
+			must.Eventually(t, "only the pinned plan to be left", func() error {
+				if left, err := us.List(t.Context(), topic, 0, p.now-4*day); len(left.Entries) != 1 || left.Entries[0].Time != p.now-6*day {
+					return fmt.Errorf("%d of %s are: %v", len(left.Entries), topic, err)
+				}
+				return nil
+			})
+		}
+	})
+}
+
 func TestAPinCanBeNarrowedAfterItsTimeHasExpired(t *testing.T) {
 	recordertest.InVirtualTime(t, testAPinCanBeNarrowedAfterItsTimeHasExpired)
 }
