@@ -35,6 +35,7 @@ Listings of states, and the sealer, follow nobody unless they are of a selection
 ## Wrong guesses
 
 - That a failed listing of retention could simply count as a failure. It then failed whenever two recorders were silent, and always had: the first of its two calls used up the deadline.
+- That pages need share only the names that a selection matched. A name from another page then cleared the very host that had run it, once that host's summaries were out of reach. They share the hosts too, and another page's matches only ever clear a place.
 - That `Listing.Complete` would say whether the list of lost chunks is whole. Recorders never set it for that list, so a reader counts the disks that answered.
 
 ## What is left

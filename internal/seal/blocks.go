@@ -15,6 +15,8 @@ type Block struct {
 	State State
 	Hole  Hole `json:",omitzero"`
 	Wait  Wait `json:",omitzero"`
+	// CostsAll says that it stands in the way of any selection.
+	CostsAll bool `json:",omitempty"`
 	// Fenced says that it is no obstacle: the Wait's cluster is fenced, and Lacks names it.
 	Fenced bool `json:",omitempty"`
 }
@@ -23,7 +25,7 @@ type Block struct {
 func (v *Verdict) Blocks(from, to int64) (blocks Blocks) {
 	seen := map[Block]bool{}
 	for _, o := range v.obstacles {
-		b := Block{Stretch: Stretch{max(from, o.from), min(to, o.to)}, State: o.state, Hole: o.hole, Wait: o.wait}
+		b := Block{Stretch: Stretch{max(from, o.from), min(to, o.to)}, State: o.state, Hole: o.hole, Wait: o.wait, CostsAll: o.costsAll()}
 		if b.From <= b.To && !seen[b] {
 			blocks, seen[b] = append(blocks, b), true
 		}

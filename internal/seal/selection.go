@@ -1,6 +1,7 @@
 package seal
 
 import (
+	"cmp"
 	"fmt"
 	"path"
 	"slices"
@@ -28,6 +29,13 @@ func (s Selection) Has(name string) bool {
 	return len(s) == 0 || slices.ContainsFunc(s, func(pattern string) bool {
 		matched, _ := path.Match(pattern, name) // Check reports a malformed one
 		return matched || pattern == name
+	})
+}
+
+// IsAmong reports whether each pattern is just the name of a process that has been found.
+func (s Selection) IsAmong(found []Match) bool {
+	return !slices.ContainsFunc(s, func(pattern string) bool {
+		return strings.ContainsAny(pattern, "*?[") || !slices.ContainsFunc(found, func(m Match) bool { return m.Name == pattern })
 	})
 }
 
@@ -60,6 +68,8 @@ func (o *obstacle) extent() reach {
 	}
 	return o.reach
 }
+
+func (o *obstacle) costsAll() bool { return o.extent() == reachAll || o.extent() == reachUnlisted }
 
 // A place is a host, or a whole cluster if it has no Name.
 type place = hostid.ID
@@ -139,17 +149,28 @@ func (v *Verdict) Name(last *format.Summary) {
 	}
 }
 
-// Selected lists the names of the selected processes that the evidence has.
-func (v *Verdict) Selected() (names []string) {
+// A Match is the name of a selected process, and a host that ran one.
+type Match struct {
+	Name string
+	Host hostid.ID
+}
+
+// JoinMatches puts some in order, each once.
+func JoinMatches(all []Match) []Match {
+	slices.SortFunc(all, func(a, b Match) int { return cmp.Or(cmp.Compare(a.Name, b.Name), hostid.Compare(a.Host, b.Host)) })
+	return slices.Compact(all)
+}
+
+// Selected lists the selected processes that the evidence has.
+func (v *Verdict) Selected() (all []Match) {
 	for _, r := range v.places {
 		for _, l := range r.lives {
 			if v.selection.Has(l.Name) {
-				names = append(names, l.Name)
+				all = append(all, Match{l.Name, l.HostID()})
 			}
 		}
 	}
-	slices.Sort(names)
-	return slices.Compact(names)
+	return JoinMatches(all)
 }
 
 // RanSelected reports whether a host is known to have run a selected process. With no selection, every host has.
@@ -160,31 +181,25 @@ func (v *Verdict) RanSelected(host hostid.ID) bool {
 
 // Only returns the verdict on some processes alone. A host or a cluster stands in their way if it is known to have
 // run one of them. If nothing is known of what it runs, it does unless each pattern is the name of a process elsewhere.
-// Known has the names that were Selected in other parts of the same span.
-func (v *Verdict) Only(selection Selection, known ...string) *Verdict {
+// Known has what was Selected in other parts of the same span. It only clears the places that ran none of those.
+func (v *Verdict) Only(selection Selection, known ...Match) *Verdict {
 	if len(selection) == 0 {
 		return v
 	}
 	only := *v
 	only.selection, only.obstacles, only.others = selection, nil, nil
 	only.excused = nil
-	names := append(only.Selected(), known...)
-	placed := !slices.ContainsFunc(selection, func(pattern string) bool {
-		return strings.ContainsAny(pattern, "*?[") || !slices.Contains(names, pattern)
-	})
-	hosting := map[place]bool{}
-	for p, r := range v.places {
-		hosting[p] = r.unknown && !placed || only.RanSelected(p)
-	}
+	own := only.Selected()
+	byOwn, byAll := v.mayRun(selection, own), v.mayRun(selection, slices.Concat(own, known))
 	costs := func(o *obstacle) bool {
 		subject := o.subject()
 		switch {
 		case o.extent() != reachSubject:
-			return o.extent() == reachAll || o.extent() == reachUnlisted
+			return o.costsAll()
 		case subject.Name != "":
 			return selection.Has(subject.Name)
 		}
-		counts := hosting[subject.HostID()] || len(names) == 0
+		counts := byOwn(subject.HostID()) && byAll(subject.HostID())
 		only.lacksNames = only.lacksNames || counts && !only.RanSelected(subject.HostID())
 		return counts
 	}
@@ -197,6 +212,17 @@ func (v *Verdict) Only(selection Selection, known ...string) *Verdict {
 	}
 	only.blockUnclosed()
 	return &only
+}
+
+// mayRun returns whether a place may run a selected process, given those that have been found.
+func (v *Verdict) mayRun(selection Selection, found []Match) func(place) bool {
+	placed, hosting := selection.IsAmong(found), map[place]bool{}
+	for _, m := range found {
+		hosting[m.Host], hosting[place{Cluster: m.Host.Cluster}] = true, true
+	}
+	return func(p place) bool {
+		return hosting[p] || len(found) == 0 || !placed && v.places[p] != nil && v.places[p].unknown
+	}
 }
 
 // LacksNames reports whether a host or a cluster stands in the way only because some selected process has not been found.

@@ -10,8 +10,10 @@ State: partly fixed
 
 **Fix.** The oldest stretches move to pages of 512, which are written once and expire with their time. Later notes give their dates. Without a bound, every question would have stored the whole list again.
 
-**What is left.** A seal of some processes is not stored; it never turns broken, and is sealed again once their cluster answers, which a pull needs in any case. To store it, recorders would have to judge any pattern that a client gives, and keep a list for each in every cluster, with no bound on their number. That was not built.
+While a group cannot be read, a listing of some processes also goes by each epoch's head and overview, which every group has. They say what stood in whose way, and sealed is final, so it does not matter that their premises cannot be checked.
 
-**Test.** `TestEverySealOfAManyTimesBrokenRecordingIsStored` in `internal/store/catalog`; open: `TestKnownIssueTheSealOfOneProcessIsNotStored`.
+**What is left.** In time with no stored plan, a seal of some processes is not stored; it never turns broken, and is sealed again once their cluster answers, which a pull needs in any case. To store it, recorders would have to judge any pattern that a client gives, and keep a list for each in every cluster, with no bound on their number. That was not built.
+
+**Test.** `TestEverySealOfAManyTimesBrokenRecordingIsStored` and `TestPlannedTimeStaysSealedForASelectionWhoseClusterIsOutOfReach` in `internal/store/catalog`; open: `TestKnownIssueTheSealOfOneProcessIsNotStored`.
 
 **Cost.** One more round trip for a reader, once there are over 1,024 spans. Release 0.6 ignores the pages, and its recorders drop their dates.

@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** In a page with no match, any absent host may have run one. Each page decided that alone.
 
-**Fix.** The pages share the names that they find. If one was held back for want of a name that a later one has, the span is judged again, here or on workers.
+**Fix.** The pages share the processes that they find, and their hosts. If one was held back for want of a name that a later one has, the span is judged again, here or on workers.
 
 **Test.** `TestASelectionIsMatchedOnceForItsSpan` in `internal/store/catalog`.
 

@@ -94,7 +94,7 @@ func (c *Catalog) pages(v *view, times seal.Stretches) (pages []seal.Stretches) 
 type pageRequest struct {
 	Times        seal.Stretches
 	Only         seal.Selection
-	Known        []string // the names that it has matched in other pages
+	Known        []seal.Match // what it has matched in other pages
 	Partial      bool
 	AcceptAbsent []string
 	Wait         time.Duration

@@ -12,6 +12,7 @@ import (
 	"reprise.dev/reprise/internal/clockbounds"
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/hostid"
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/client"
@@ -258,6 +259,16 @@ func TestASelectionIsMatchedOnceForItsSpan(t *testing.T) {
 		}
 		if _, _, err := y.plan(t.Context(), Request{Span: between(span.From, span.To), Only: only}); err != nil {
 			t.Errorf("a pull gives: %v", err)
+		}
+
+		// A match in another page does not clear the host that ran it.
+		v := must.Get(y.look(t.Context()))
+		verdict := seal.Judge(must.Get(y.evidence(t.Context(), v, y.at(0.4), y.at(0.45), y.at(0.39), y.at(1))))
+		for host, want := range map[string]seal.State{"late": seal.Sealed, "lost": seal.Partial} {
+			known := seal.Match{Name: "late", Host: hostid.ID{Cluster: "us", Name: host}}
+			if got := verdict.Only(only, known).Span(y.at(0.4), y.at(0.45)); got.State != want {
+				t.Errorf("with a match on host %s, it is %+v", host, got)
+			}
 		}
 	})
 }

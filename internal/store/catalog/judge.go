@@ -83,7 +83,7 @@ func (c *Catalog) evaluateBack(ctx context.Context, v *view, from, to, back int6
 			for _, last := range c.lastSummaries(ctx, v, verdict.Unnamed(from, to)) { // without it, the verdict allows for any process there
 				verdict.Name(last)
 			}
-			verdict = verdict.Only(v.only, v.selected.Names...)
+			verdict = verdict.Only(v.only, v.selected.Matches...)
 		}
 		if err := c.closeCuts(ctx, v, verdict, from, to); err != nil {
 			return nil, err

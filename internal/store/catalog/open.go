@@ -89,7 +89,7 @@ func (c *Catalog) joinPages(ctx context.Context, v *view, r Request, span seal.S
 		r.Wait = 0
 	}
 
-	stored := c.overviewsOf(ctx, heads)
+	stored := overviewsOf(ctx, c.groups[0], heads)
 	var covered seal.Stretches
 	for _, o := range stored {
 		covered = covered.With(o.Stretch)

@@ -46,7 +46,7 @@ func (c *Catalog) SpansOf(ctx context.Context, last time.Duration, only seal.Sel
 	}
 	v.only, v.thorough = only, true
 	spans, err = withAllNames(v, func() ([]seal.Span, error) { return c.spans(ctx, v, v.now-last.Microseconds(), v.now) })
-	return spans, len(v.selected.Names) > 0, err
+	return spans, len(v.selected.Matches) > 0, err
 }
 
 // spans divides a time by its state, and stores the seals that it finds. Time that has expired is left out.
@@ -69,7 +69,7 @@ func (c *Catalog) evaluateSpans(ctx context.Context, v *view, from, to int64) ([
 	if len(doubted.Within(from, to)) > 0 {
 		c.catchUp(ctx, v)
 	}
-	known := v.sealed.Without(doubted)
+	known := v.sealed.With(c.sealedByOverviews(ctx, v, from, to)...).Without(doubted)
 	for _, s := range known.Within(from, to).Without(v.expired) {
 		spans = append(spans, seal.Span{From: s.From, To: s.To})
 	}
@@ -117,7 +117,7 @@ func (c *Catalog) spansFromElsewhere(ctx context.Context, v *view, times seal.St
 		}
 	}
 	if d := c.workersFor(ctx, v, times); d != nil && len(c.destroyed) == 0 {
-		if found, ok := c.deal(ctx, d, spansKind, pageRequest{Only: v.only, Known: v.selected.Names}, c.pages(v, times)); ok {
+		if found, ok := c.deal(ctx, d, spansKind, pageRequest{Only: v.only, Known: v.selected.Matches}, c.pages(v, times)); ok {
 			v.selected.add(found.Selected)
 			return append(spans, found.Spans...), nil
 		}
@@ -131,7 +131,7 @@ func (c *Catalog) spansOfPage(ctx context.Context, page pageRequest, _ func()) (
 	if err != nil {
 		return found, err
 	}
-	v.only, v.thorough, v.selected.Names = page.Only, len(page.Only) > 0, page.Known
+	v.only, v.thorough, v.selected.Matches = page.Only, len(page.Only) > 0, page.Known
 	spans, err := c.evaluateSpans(ctx, v, from, to)
 	for _, s := range spans { // the command may know of other seals, or of other heads
 		if err := c.unreached(v, s); err != nil {

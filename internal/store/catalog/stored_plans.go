@@ -179,12 +179,12 @@ func (c *Catalog) fetchPlan(ctx context.Context, h *head) (*window.Manifest, err
 	return window.ParsePlan(slices.Concat(pieces...))
 }
 
-// overviewsOf returns those of some heads' overviews that can be had. The heads are in order.
-func (c *Catalog) overviewsOf(ctx context.Context, heads []*head) []overview {
+// overviewsOf returns those of some heads' overviews that a group has. The heads are in order.
+func overviewsOf(ctx context.Context, group *client.Cluster, heads []*head) []overview {
 	if len(heads) == 0 {
 		return nil
 	}
-	entries, _, _ := c.groups[0].Skim(ctx, client.TopicOverviews, heads[0].To, heads[len(heads)-1].To, 0, func(client.ID) bool { return false }) // one that fails has none
+	entries, _, _ := group.Skim(ctx, client.TopicOverviews, heads[0].To, heads[len(heads)-1].To, 0, func(client.ID) bool { return false }) // one that fails has none
 	stored := map[format.Hash][]byte{}
 	for _, e := range entries {
 		stored[format.Sum(e.Summary)] = e.Summary // only the head is signed
