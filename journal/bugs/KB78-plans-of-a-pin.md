@@ -10,7 +10,7 @@ State: partly fixed
 
 **Fix.** A pin keeps the plan of each epoch that ends within it. A plan stands unless its time may need a lost chunk, and a partial window does without those that are listed.
 
-**Test.** `TestAPinKeepsThePlansOfItsTime` in `internal/store/recorder`, and `TestThePlansOfPinnedTimeStandOnceOtherTimeHasExpired` in `internal/store/catalog`.
+**Test.** `TestAPinKeepsThePlansOfItsTime` in `internal/store/recorder`, and `TestThePlansOfPinnedTimeStandOnceOtherTimeHasExpired` in `internal/store/catalog`; open: `TestKnownIssueTheEndsOfAPinHaveNoStoredPlan`.
 
 **Cost.** About 13 MB for each pinned epoch at full size, in one group, which a pin's cost does not count.
 

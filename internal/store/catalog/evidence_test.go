@@ -307,7 +307,8 @@ func TestAPinnedWindowLooksBackOnceOtherTimeHasExpired(t *testing.T) {
 	})
 }
 
-func TestThePlansOfPinnedTimeStandOnceOtherTimeHasExpired(t *testing.T) {
+// opensPinnedTimeByItsPlans pins from minute 2.5 to 6.5, has all other time expire, and opens some minutes.
+func opensPinnedTimeByItsPlans(t *testing.T, from, to float64) {
 	recordertest.InVirtualTime(t, func(t *testing.T) {
 		y := storeTenants(t, careersLast, []tenant{{name: "booking"}})
 		y.publish(t, true)
@@ -318,8 +319,12 @@ func TestThePlansOfPinnedTimeStandOnceOtherTimeHasExpired(t *testing.T) {
 			return err
 		})
 		y.parsed = nil
-		if _, err := y.overviewOf(t.Context(), Request{Span: between(y.at(3.5), y.at(5.5))}); err != nil || y.parsed != nil {
+		if _, err := y.overviewOf(t.Context(), Request{Span: between(y.at(from), y.at(to))}); err != nil || y.parsed != nil {
 			t.Errorf("opening it read %d summaries: %v", len(y.parsed), err)
 		}
 	})
+}
+
+func TestThePlansOfPinnedTimeStandOnceOtherTimeHasExpired(t *testing.T) {
+	opensPinnedTimeByItsPlans(t, 3.5, 5.5)
 }

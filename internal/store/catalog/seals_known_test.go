@@ -30,3 +30,8 @@ func TestKnownIssueTheSealOfOneProcessIsNotStored(t *testing.T) {
 		t.Errorf("the process was sealed, and with its cluster out of reach is %v", after)
 	}
 }
+
+// KB78 in journal/bugs.
+func TestKnownIssueTheEndsOfAPinHaveNoStoredPlan(t *testing.T) {
+	opensPinnedTimeByItsPlans(t, 2.5, 6.5)
+}
