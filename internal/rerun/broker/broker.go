@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"sort"
 	"strings"
@@ -23,6 +24,7 @@ type Broker struct {
 	recorded      map[content][]*publication
 	routes        map[string][]*publication
 	subscribed    []newSubscription
+	published     map[string]int // by route, in the rerun
 
 	now    int64
 	agenda []event // in order of time, and then of scheduling
@@ -132,11 +134,30 @@ func (b *Broker) publishNew(by *client, said content, now int64) *publication {
 	if !b.hasOneRoute(said) {
 		by.guess(now, "messages of %s went to different subscribers, and a new one went where a recorded one had", said.subject)
 	}
+	if slices.ContainsFunc(like.messages, func(m *message) bool { return b.mayShare(m.to, like) }) {
+		by.guess(now, "a subscriber to %s may be in a queue group, and a new message went where a recorded one had", said.subject)
+	}
 	for _, m := range like.messages {
 		m.to.send(&message{bytes: said.encode(m.to.sid)}, by, now+m.at-like.at)
 	}
 	return like
 }
+
+// mayShare reports whether a subscription that got a message may be in a queue group with a connection that did not: one of
+// the same service, or one that got a subject which differs only in its ids.
+func (b *Broker) mayShare(s subscription, p *publication) bool {
+	if s.closed || s.plain[s.sid] || strings.HasPrefix(p.subject, "_INBOX.") {
+		return false
+	}
+	return slices.ContainsFunc(b.clients, func(c *client) bool {
+		gotIt := slices.ContainsFunc(p.messages, func(m *message) bool { return m.to.name == c.name })
+		return !gotIt && !c.closed && (c.service == s.service || c.families[familyOf(p.subject)])
+	})
+}
+
+var idToken = regexp.MustCompile(`[^.]*\d[^.]*`)
+
+func familyOf(subject string) string { return idToken.ReplaceAllString(subject, "*") }
 
 // hasOneRoute reports whether every recorded message of a subject went to the same subscriptions, but for the last, which may not have arrived.
 func (b *Broker) hasOneRoute(said content) bool {
@@ -151,6 +172,8 @@ func (b *Broker) hasOneRoute(said content) bool {
 // publishToNewSubscriptions gives a message to each that matches. Of a queue group it picks the namesake of a process that got a like one.
 func (b *Broker) publishToNewSubscriptions(by *client, said content, like *publication, now int64) {
 	var chosen []newSubscription
+	b.published[said.route()]++
+	isExtra := b.published[said.route()] > len(b.routes[said.route()]) && len(b.routes[said.route()]) > 0
 	for _, s := range b.subscribed {
 		if s.closed || !matches(s.pattern, said.subject) {
 			continue
@@ -158,7 +181,12 @@ func (b *Broker) publishToNewSubscriptions(by *client, said content, like *publi
 		rival := slices.IndexFunc(chosen, func(other newSubscription) bool { return s.queue != "" && other.queue == s.queue })
 		if rival < 0 {
 			chosen = append(chosen, s)
-		} else if slices.ContainsFunc(like.messages, func(m *message) bool { return m.to.name == s.name }) {
+			continue
+		}
+		if isExtra {
+			by.guess(now, "a message of %s that the recording lacks may go to any member of the queue group %s", said.subject, s.queue)
+		}
+		if slices.ContainsFunc(like.messages, func(m *message) bool { return m.to.name == s.name }) {
 			chosen[rival] = s
 		}
 	}

@@ -13,13 +13,16 @@ import (
 // It is given its recorded reads, which keep its process in step, for as long as their messages are on time. After that it is given each message as that arrives.
 type client struct {
 	broker  *Broker
-	name    string            // of its process
+	name    string // of its process
+	service string
 	opening *baseline.Opening // nil if the rerun made it
 	deliver func(simkernel.Reply)
 
 	writes   []abi.Record // the recorded ones that have not been made
 	reads    []baseline.Input
-	messages []*message // in those reads
+	messages []*message      // in those reads
+	families map[string]bool // of their subjects; see familyOf
+	plain    map[string]bool // its subscriptions that are seen to be in no queue group
 
 	unsent  []byte            // the beginning of an operation
 	arrived []*message        // and not yet given

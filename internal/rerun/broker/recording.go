@@ -1,7 +1,8 @@
 // Package broker stands in for a NATS server in a rerun.
 //
 // Core NATS stores nothing, so the model is a wire: a message reaches the subscriptions that got it in the recording, as long after
-// its publication as it did then. A new message goes where all the recorded ones of its subject went. The model is used only if
+// its publication as it did then. A new message goes where all the recorded ones of its subject went, which is a guess
+// unless a queue group is ruled out. The model is used only if
 // recorded processes published all that was received after the change, and received every subject that was published.
 // JetStream, TLS and unrecorded publishers fail that test. See journal/rerun-queues.md.
 package broker
@@ -102,7 +103,7 @@ func Find(lives []*baseline.Life, change, until, tolerance int64) (found []*Brok
 			}
 			address := baseline.Address(o.Remote)
 			b := cmp.Or(all[address], &Broker{Address: address, change: change, until: until, tolerance: tolerance})
-			all[address], b.clients = b, append(b.clients, &client{broker: b, name: l.Process.Name, opening: o})
+			all[address], b.clients = b, append(b.clients, &client{broker: b, name: l.Process.Name, service: l.Process.Service, opening: o, families: map[string]bool{}, plain: map[string]bool{}})
 		}
 	}
 	for _, address := range slices.Sorted(maps.Keys(all)) {
@@ -115,7 +116,7 @@ func Find(lives []*baseline.Life, change, until, tolerance int64) (found []*Brok
 
 // learn matches the recorded messages with their publications, and reports whether that explains the server.
 func (b *Broker) learn() bool {
-	b.recorded, b.routes = map[content][]*publication{}, map[string][]*publication{}
+	b.recorded, b.routes, b.published = map[content][]*publication{}, map[string][]*publication{}, map[string]int{}
 	if slices.ContainsFunc(b.clients, func(c *client) bool { return !c.learnWrites() }) ||
 		slices.ContainsFunc(b.clients, func(c *client) bool { return !c.learnReads() }) {
 		return false
@@ -158,7 +159,10 @@ func (c *client) learnRequest(op operation, at int64) bool {
 	case "PING":
 	case "PONG":
 		return true
-	case "CONNECT", "SUB":
+	case "CONNECT":
+		return at < b.change
+	case "SUB":
+		c.plain[op.words[len(op.words)-1]] = len(op.words) == 3
 		return at < b.change
 	case "UNSUB": // with a count, it takes effect at some later message
 		return at < b.change && len(op.words) == 2
@@ -206,6 +210,7 @@ func (c *client) learnMessage(m *message, op operation) bool {
 			return false
 		}
 		said, m.to.sid = contentOf(op, 3), op.words[2]
+		c.families[familyOf(said.subject)] = true
 	case "PONG":
 	case "PING", "INFO":
 		m.due = m.at
