@@ -133,3 +133,14 @@ func TestWhatAProcessThatWasNotRerunSaidIsNotGone(t *testing.T) {
 		t.Errorf("it is said to lack %q", names)
 	}
 }
+
+func TestATimeOfDayThatNoClockGaveIsAChange(t *testing.T) {
+	was, is := said("a: 10:00:01 pickup at 09:00:00", "a: 10:00:01 expires at 11:00:01", "a: 23:59:59 tick"), said("a: 10:00:01 pickup at 15:00:00", "a: 10:00:31 expires at 11:00:31", "a: 00:00:00 tick")
+	is[1].Record.Time = 30e6
+	if c := changes(was, is); !slices.Equal(bodies(c.New), bodies(is[:1])) || len(c.Gone) != 1 || c.Retimed != 2 {
+		t.Errorf("gone %q, new %q, %d retimed", bodies(c.Gone), bodies(c.New), c.Retimed)
+	}
+	if a := answer(was[0], is[0]); a.WasRest == a.IsRest {
+		t.Error("as replies to one request, they are taken to be alike")
+	}
+}
