@@ -156,3 +156,19 @@ func TestALongStoryIsSearchedOnlyBelowTheRequestsThatCure(t *testing.T) {
 		}
 	}
 }
+
+func TestADelayThatOutlastsTheStoryIsTried(t *testing.T) {
+	cures, said := searched(t, time.Minute, 0, func(event uint64, by time.Duration) verdict.Verdict {
+		return curedIf(event == second && by > 30*time.Second)
+	})
+	if len(cures) != 1 || cures[0].least > 32*time.Second {
+		t.Errorf("the cures are %+v: %s", cures, said)
+	}
+}
+
+func TestAProbeThatRestsOnAProxysChoiceRulesNothingOut(t *testing.T) {
+	s := &search{room: time.Minute, suspects: 1, trials: []*trial{{Step: new(verdict.Step), outcome: &verdict.Outcome{Verdict: verdict.Persists, HasChoices: true}}}}
+	if said := s.conclude(0); !strings.Contains(said, "timing is not ruled out") {
+		t.Error(said)
+	}
+}
