@@ -300,10 +300,14 @@ func localFolder() string {
 	return cmp.Or(dir, "/")
 }
 
-// LocalFile returns a folder or a regular file of this machine.
+// LocalFile returns a folder or a regular file of this machine, as simkernel.Options describes.
 func LocalFile(name string) (fs.FileInfo, []byte, error) {
 	const largest = 256 << 20
 	info, err := os.Stat(name)
+	if err == nil && strings.HasSuffix(name, "/") {
+		listing, err := listFolder(name)
+		return info, listing, err
+	}
 	if err != nil || info.IsDir() {
 		return info, nil, err
 	}
@@ -312,6 +316,19 @@ func LocalFile(name string) (fs.FileInfo, []byte, error) {
 	}
 	held, err := os.ReadFile(name)
 	return info, held, err
+}
+
+// listFolder takes a symbolic link for what it leads to, and leaves out one that leads nowhere.
+func listFolder(folder string) (listing []byte, err error) {
+	entries, err := os.ReadDir(folder)
+	for _, e := range entries {
+		if info, err := os.Stat(folder + e.Name()); err == nil && info.IsDir() {
+			listing = append(listing, e.Name()+"/\x00"...)
+		} else if err == nil {
+			listing = append(listing, e.Name()+"\x00"...)
+		}
+	}
+	return listing, err
 }
 
 // addTo puts the new processes in a derived window, each after the one that it replaces.

@@ -82,3 +82,22 @@ func (m *Message) Route() string {
 	first, _, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	return first
 }
+
+// Endpoint is all by which a proxy is taken to choose a service: a request's method, its host, and its path without the ids.
+func (m *Message) Endpoint() string {
+	return m.Method + " " + m.Header.Get("Host") + WithoutIDs(m.Target)
+}
+
+var version = regexp.MustCompile(`^[vV]\d+((alpha|beta)\d*)?$|\.v\d+\w*\.`)
+
+// WithoutIDs returns a target's path, with a star for each element that has a digit and is no version.
+func WithoutIDs(target string) string {
+	path, _, _ := strings.Cut(target, "?")
+	elements := strings.Split(path, "/")
+	for i, element := range elements {
+		if strings.ContainsAny(element, "0123456789") && !version.MatchString(element) {
+			elements[i] = "*"
+		}
+	}
+	return strings.Join(elements, "/")
+}

@@ -281,3 +281,24 @@ func (t *talk) passesHangUp(route string, seq uint64) bool {
 	ways := []string{"", t.with.address + " does not tell a server that its client has gone"}
 	return p.choose(ChoiceID{Address: t.with.address}, seq, "it was taken to tell a server that its client had gone; the recording does not show whether it does", ways) == 0
 }
+
+// balanced names the processes of each service that a proxy or a translated address leads to.
+func (w *World) balanced() (names []string) {
+	services := map[string]bool{}
+	for _, servers := range w.network.translations {
+		for _, server := range servers {
+			services[server.Life.Process.Service] = true
+		}
+	}
+	w.eachTalk(func(t *talk) {
+		if t.upstream {
+			services[t.socket.owner.Process.Service] = true
+		}
+	})
+	for _, p := range w.processes {
+		if services[p.Process.Service] {
+			names = append(names, p.Process.Name)
+		}
+	}
+	return names
+}

@@ -2,9 +2,11 @@ package simkernel
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"reprise.dev/reprise/internal/rerun/baseline"
+	"reprise.dev/reprise/internal/rerun/httpwire"
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
@@ -64,5 +66,20 @@ func TestANewConnectionToATranslatedAddressMayReachAnyReplica(t *testing.T) {
 		if s := ps[0].dialled(10*ms, public); s.peer == nil || s.peer.owner != ps[1+way] || len(ps[0].choices) != 1 {
 			t.Errorf("way %d ends in %v, with the choices %v", way, s.connectErr, ps[0].choices)
 		}
+	}
+}
+
+func TestARequestThatTheProxyWasNeverSeenToRouteIsAGuess(t *testing.T) {
+	for request, isGuess := range map[string]bool{"GET /?id=1 HTTP/1.1\r\nHost: a": false, "GET //refunds HTTP/1.1\r\nHost: a": true, "GET / HTTP/1.1\r\nHost: b": true, "PUT / HTTP/1.1\r\nHost: a": true} {
+		x := proxyOf(t, 1000*ms, []func(proxiedCall){proxiedCall.serverSends, proxiedCall.serverWrites, proxiedCall.clientReads, proxiedCall.clientDecodes})
+		client, b := x.server.talks[0], []byte(request+"\r\n\r\n")
+		m, _ := httpwire.ParseRequest(b)
+		client.relayRequest(m, b, new(abi.Record))
+		if got := slices.ContainsFunc(client.socket.owner.doubts, func(d *Doubt) bool { return strings.Contains(d.Why, "has no request for") }); got != isGuess {
+			t.Errorf("%q is a guess: %v", request, got)
+		}
+	}
+	if a, b := httpwire.WithoutIDs("/v1/orders/17"), httpwire.WithoutIDs("/v1/orders/SHP-2"); a != b || a == httpwire.WithoutIDs("/v2/orders/17") {
+		t.Errorf("without their ids, two paths are %s and %s", a, b)
 	}
 }

@@ -3,13 +3,8 @@ package simkernel
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
-	"fmt"
-	"io/fs"
 	"math"
-	"path"
 	"slices"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -25,9 +20,9 @@ import (
 
 type deploy struct {
 	replacement   *process // of the old life
-	localFiles    []string // those that the new one has read
 	workingFolder string   // of the old life, once that has looked at it; see describeWorkingFolder
 	listensAt     int64    // when it last opened a listener, or 0
+	localFiles
 }
 
 // deploys reports whether the change restarts any process on a build. The new processes come last.
@@ -137,10 +132,14 @@ func (p *process) answerAfresh(q *Question, r *abi.Record) bool {
 		r.Result = failure(unix.EPERM) // the model has no limits, and package syscall then leaves them alone
 	case kernel.SysFcntl:
 		return q.FD <= 2 && (q.Args[1] == unix.F_GETFL || q.Args[1] == unix.F_GETFD)
+	case kernel.SysFstat, kernel.SysFsync, kernel.SysFdatasync:
+		return p.answerAboutStandardFile(q, r)
+	case unix.SYS_UMASK:
+		r.Result = 0o022
 	case kernel.SysIoctl:
 		return p.answerAboutTerminal(q, r)
 	case kernel.SysGetcwd:
-		name := []byte(p.world.LocalFolder + "\x00")
+		name := []byte(p.localFolder() + "\x00")
 		r.Result, r.Data = int64(len(name)), pieces(name)
 		return len(name) <= int(q.Args[1])
 	case kernel.SysReadlinkat:
@@ -160,48 +159,4 @@ func (p *process) answerAfresh(q *Question, r *abi.Record) bool {
 		return false
 	}
 	return true
-}
-
-// loadLocalFile puts in the scratch layer what this machine has under a name that a new build uses.
-func (p *process) loadLocalFile(q *Question, name string) {
-	if p.Replaces == nil || p.disk.files[name] != nil || p.disk.files[path.Dir(name)].known() {
-		return
-	}
-	f := p.fileAt(name)
-	if ofTheKernel(name + "/") { // with no /proc at all, Prometheus's client and its like ask no more about it
-		if f.gone = true; strings.HasPrefix(name, "/dev/") {
-			p.cannotAnswer(name, "a new build has no devices")
-		}
-		return
-	}
-	info, held, err := p.world.LocalFile(name)
-	switch {
-	case name == "/etc/hosts" && p.world.Hosts != "":
-		f.learn([]byte(p.world.Hosts + "127.0.0.1 localhost\n"))
-		f.touched = false
-	case errors.Is(err, fs.ErrNotExist):
-		f.gone = true
-		p.loadLocalFile(q, path.Dir(name))
-	case err != nil:
-		f.gone = true
-		p.cannotAnswer(name, fmt.Sprint("it could not be read on this machine: ", err))
-	case info.IsDir():
-		f.folder, f.size = true, 0
-	default:
-		f.learn(held)
-		f.touched = false
-		if q.Op == kernel.SysOpenat && (q.Args[2]&unix.O_ACCMODE == unix.O_WRONLY || q.Args[2]&unix.O_TRUNC != 0) {
-			return
-		}
-		p.localFiles = append(p.localFiles, name)
-		if info.ModTime().After(window.Time(p.Segments[0].From)) && !strings.HasPrefix(name, "/etc/") {
-			p.doubt(p.seq, name, "it was read from this machine, where it is newer than the window").Remedy = "put back the file of that time, with its date"
-		}
-	}
-}
-
-func (p *process) listLocalFiles() {
-	if len(p.localFiles) > 0 {
-		p.world.presume(fmt.Sprintf("%s had the same %s as this machine", p.Process.Service, strings.Join(p.localFiles, ", ")))
-	}
 }

@@ -118,7 +118,9 @@ func (h *handle) answer(q *Question, r *abi.Record) bool {
 	p := h.owner
 	switch q.Op {
 	case kernel.SysRead, kernel.SysReadv, kernel.SysPread, kernel.SysPreadv:
-		h.read(q, r)
+		if !h.readsAtRandom(q, r) {
+			h.read(q, r)
+		}
 	case kernel.SysWrite, kernel.SysWritev, kernel.SysPwrite, kernel.SysPwritev:
 		if h.readOnly {
 			r.Result = failure(unix.EBADF)

@@ -360,7 +360,9 @@ func (h *handle) list(q *Question, r *abi.Record) {
 	p := h.owner
 	if h.listed == 0 {
 		h.borrowListing()
-		h.unlisted, h.rebuilt = h.entries()
+		if h.unlisted, h.rebuilt = h.entries(); !h.rebuilt && p.Replaces != nil {
+			h.unlisted, h.rebuilt = h.localEntries()
+		}
 	}
 	if h.rebuilt || h.known() {
 		var b []byte

@@ -362,7 +362,7 @@ func (p *process) reportUnmetExpectations() {
 	if p.leftLog && p.Tempo.InAssembly(p.departure.Time.UnixMicro(), p.last.Time) {
 		p.doubt(p.leftAt, "its speed", "live it spent long in assembly, which takes no time in a rerun unless the goroutine was there before the change reached it")
 	}
-	if p.dead && p.leftLog && (!p.Ends || p.outlivedRestart) && !p.omitted && p.replacement == nil {
+	if p.dead && p.leftLog && (!p.Ends || p.outlivedRestart) && !p.omitted && p.replacement == nil && !p.blameMissingFiles() {
 		p.cannotAnswer("its supervisor", "the process ended, and the recording holds no restart of it from then on")
 	}
 }

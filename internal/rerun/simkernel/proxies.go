@@ -18,11 +18,15 @@ import (
 
 // A proxy is an outside server that has passed on requests of recorded processes to others.
 type proxy struct {
-	server   *outsider
-	hops     []*hop // in order of time
-	byAsk    map[*baseline.Exchange]*hop
-	byShape  map[string][]*hop
-	byRoute  map[string][]*hop
+	server  *outsider
+	hops    []*hop // in order of time
+	byAsk   map[*baseline.Exchange]*hop
+	byShape map[string][]*hop
+	byRoute map[string][]*hop
+	// byEndpoint has them by httpwire.Message.Endpoint, and services has those that they reached.
+	byEndpoint map[string][]*hop
+	services   map[string]map[string]bool
+
 	streams  // the calls over HTTP/2
 	members  []*process
 	upstream []*talk // its recorded connections to the servers
@@ -160,6 +164,7 @@ func (w *World) findProxies() {
 func (o *outsider) asProxy() *proxy {
 	if o.proxy == nil {
 		o.proxy = &proxy{server: o, byAsk: map[*baseline.Exchange]*hop{}, byShape: map[string][]*hop{}, byRoute: map[string][]*hop{}}
+		o.proxy.byEndpoint, o.proxy.services = map[string][]*hop{}, map[string]map[string]bool{}
 		o.proxy.limits = limits{waited: map[string]int64{}, gaveUp: never, loads: map[string]*load{}}
 		o.proxy.streams, o.proxy.balancing = newStreams(), newBalancing()
 	}
@@ -193,6 +198,11 @@ func (x *proxy) settle() {
 		c := o.calls[h.client]
 		shape := o.Protocol.Shape(c.Request, c.Clock)
 		x.byShape[shape], x.byRoute[h.Sent.Route()] = append(x.byShape[shape], h), append(x.byRoute[h.Sent.Route()], h)
+		endpoint := h.Sent.Endpoint()
+		if x.byEndpoint[endpoint] = append(x.byEndpoint[endpoint], h); x.services[endpoint] == nil {
+			x.services[endpoint] = map[string]bool{}
+		}
+		x.services[endpoint][h.server.Opening.Life.Process.Service] = true
 		passed[c], o.used[h.client] = true, true
 		x.noteWaits(h)
 	}

@@ -52,7 +52,8 @@ func (t *talk) relayRequest(m *httpwire.Message, b []byte, write *abi.Record) {
 	if t.proxied = twin != nil || !t.answerUnpassed(shape, b, write, len(route) > 0); !t.proxied {
 		return
 	}
-	like := cmp.Or(twin, nearestHop(route, now, own), nearestHop(route, now, nil), nearestHop(x.hops, now, nil))
+	same := x.byEndpoint[m.Endpoint()]
+	like := cmp.Or(twin, nearestHop(same, now, own), nearestHop(same, now, nil), nearestHop(route, now, nil), nearestHop(x.hops, now, nil))
 	if x.refuses(p.world, now) {
 		refusal := &httpwire.Message{Status: "429 Too Many Requests", Header: http.Header{}, Body: []byte("429 Too Many Requests")}
 		t.relayBytes(refusal.AsRelayed().Bytes(), like, now)
@@ -63,8 +64,8 @@ func (t *talk) relayRequest(m *httpwire.Message, b []byte, write *abi.Record) {
 	switch {
 	case twin != nil:
 		twin.used, place = true, twin.place
-	case len(route) == 0:
-		guess(fmt.Sprintf("the recording has no request for /%s through this proxy, so it was passed on as another was", m.Route()))
+	case len(same) == 0:
+		guess(fmt.Sprintf("the recording has no request for %s through this proxy, so it was passed on as another was", m.Endpoint()))
 	case !shown || slices.ContainsFunc(route, func(h *hop) bool {
 		return h.client.Opening.Life == like.client.Opening.Life && !like.AddsAlike(h.Rewrite)
 	}):
@@ -77,8 +78,11 @@ func (t *talk) relayRequest(m *httpwire.Message, b []byte, write *abi.Record) {
 		like.RenewIDs(passed, uint32(p.world.launched))
 	}
 	var picks []pick
+	services := x.services[like.Sent.Endpoint()]
 	for _, h := range x.byRoute[like.Sent.Route()] {
-		picks = append(picks, pick{h.server.Opening, h.sentAt()})
+		if services[h.server.Opening.Life.Process.Service] {
+			picks = append(picks, pick{h.server.Opening, h.sentAt()})
+		}
 	}
 	to := t.pickReplica(passage{
 		route: m.Route(), like: pick{like.server.Opening, like.sentAt()}, picks: picks,

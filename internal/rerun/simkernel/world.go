@@ -117,6 +117,8 @@ type Outcome struct {
 	Premises []string `json:"premises,omitempty"`
 	// Inbound are the declared proxies in front of the recorded processes, one for each set of limits.
 	Inbound []InboundProxy `json:"-"`
+	// Balanced names the processes that are behind a proxy or a translated address.
+	Balanced []string `json:"-"`
 	// Guesses are those of each life, in no order.
 	Guesses []Guess `json:"-"`
 	// Neighbours are groups of processes that may affect each other through an outside server.
@@ -181,9 +183,10 @@ type Options struct {
 	Tolerance int64
 	// Story is a value whose guesses are of most interest; see stores.Server.
 	Story string
-	// LocalFile returns a file of this machine, for a process that starts on another build.
+	// LocalFile returns a file of this machine, for a process that starts on another build. For a name that ends in a slash, the bytes are
+	// the names in that folder. Each ends in a zero, and a folder's has a slash before that.
 	LocalFile func(name string) (fs.FileInfo, []byte, error)
-	// LocalFolder is the working folder of such a process.
+	// LocalFolder is the working folder of such a process, unless StartingFolder gives one.
 	LocalFolder string
 	// StartingFolder returns the one in which a life was started, or "". It may be nil.
 	StartingFolder func(*baseline.Life) string
@@ -246,6 +249,7 @@ func (w *World) conclude() *Outcome {
 	var doubts []*Doubt
 	o.Replies, o.Unrouted = w.replies, w.unrouted
 	o.Omissions, o.NotAdvanced = w.omissions(), w.missedAdvances()
+	o.Balanced = w.balanced()
 	w.doubtAnswers()
 	w.doubtReadersOfFiles()
 	w.doubtDatagrams()
