@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"maps"
 	"math"
 	"net/http"
 	"regexp"
@@ -97,10 +98,14 @@ type stub struct {
 	calls   []Call
 	hasMade []bool
 	remedy  string
+	// ignoresValues says that only the names of headers count. Seen has the values of those that were not as recorded.
+	ignoresValues bool
+	seen          map[string]bool
 }
 
-func newStub(calls []Call, remedy string) *stub {
-	return &stub{calls: calls, hasMade: make([]bool, len(calls)), remedy: remedy}
+func (inc *Incident) newStub(calls []Call, remedy string) *stub {
+	// An older file's baseline does not say which values differ in every run.
+	return &stub{calls: calls, hasMade: make([]bool, len(calls)), remedy: remedy, ignoresValues: inc.lacksMachine(), seen: map[string]bool{}}
 }
 
 func (*stub) CatchUp()               {}
@@ -117,6 +122,34 @@ var clockReading = regexp.MustCompile(`\d\d:\d\d:\d\d(\.\d+)?|\b1\d{9,18}(\.\d+)
 
 func gistOf(m *httpwire.Message) string {
 	return clockReading.ReplaceAllString(m.Method+" "+m.Target+" "+string(m.Body), "")
+}
+
+// idleHeader matches the headers that are taken to decide no reply: those of the transport, and of tracing.
+var idleHeader = regexp.MustCompile(`(?i)^(host|user-agent|date|connection|keep-alive|te|accept-encoding|content-(length|encoding)|transfer-encoding|expect|reprise-tag|` +
+	`traceparent|tracestate|baggage|b3|x-b3-.*|uber-trace-id|sentry-trace|x-datadog-.*|x-amzn-trace-id|x-cloud-trace-context)$`)
+
+// otherHeaders describes the headers in which a request differs from the recorded one, or returns "".
+// A random value differs in the baseline too. So the words say whether a value has been sent before, as a key against repeats has.
+func (s *stub) otherHeaders(recorded, request *httpwire.Message) string {
+	var all []string
+	for _, name := range sorted(slices.AppendSeq(slices.Collect(maps.Keys(recorded.Header)), maps.Keys(request.Header))) {
+		valueIn := func(m *httpwire.Message) string {
+			return clockReading.ReplaceAllString(strings.Join(m.Header[name], ", "), "")
+		}
+		switch value := name + ": " + valueIn(request); {
+		case idleHeader.MatchString(name):
+		case recorded.Header[name] == nil:
+			all = append(all, "a new "+name)
+		case request.Header[name] == nil:
+			all = append(all, "no "+name)
+		case valueIn(recorded) == valueIn(request) || s.ignoresValues:
+		case s.seen[value]:
+			all = append(all, "another "+name+" again")
+		default:
+			all, s.seen[value] = append(all, "another "+name), true
+		}
+	}
+	return strings.Join(all, ", ")
 }
 
 func mayChange(request string) bool {
@@ -143,6 +176,10 @@ func (s *stub) answer(request *httpwire.Message, now int64) simkernel.Reply {
 		if i != found && mayChange(c.Text) && s.hasMade[i] != (i < found) {
 			reply.Guess, reply.Remedy = "it gave a recorded reply, though it has not had the same requests before that", s.remedy
 		}
+	}
+	asked, _ := parse(s.calls[found].Text)
+	if other := s.otherHeaders(asked, request); other != "" {
+		reply.Guess, reply.Remedy = strings.TrimPrefix(reply.Guess+"; it gave a recorded reply to a request with "+other, "; "), s.remedy
 	}
 	s.hasMade[found] = true
 	return reply

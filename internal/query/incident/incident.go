@@ -107,7 +107,7 @@ type Call struct {
 	Took    int64  `json:"took_us"`
 }
 
-// A File is what the recorded builds found under one name as they started.
+// A File is what the recorded builds found under one name as they started. A name that ends in a slash has a folder's listing.
 type File struct {
 	IsAbsent bool   `json:"absent,omitempty"`
 	IsFolder bool   `json:"folder,omitempty"`

@@ -214,7 +214,7 @@ func (k *keeper) findFile(name string) (info fs.FileInfo, b []byte, err error) {
 	for _, p := range k.Processes {
 		for _, setting := range p.Env {
 			if folder, ok := strings.CutPrefix(setting, "PWD="); ok && errors.Is(err, fs.ErrNotExist) && !filepath.IsAbs(name) {
-				info, b, err = rerun.LocalFile(filepath.Join(folder, name))
+				info, b, err = rerun.LocalFile(folder + "/" + name)
 			}
 		}
 	}

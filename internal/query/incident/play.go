@@ -174,7 +174,7 @@ func (p *player) script(t Timing) simkernel.Script {
 	}
 	for _, c := range p.Calls {
 		if c.Address != "" {
-			s.Copies[c.Address] = newStub(callsTo(c.Address, ""), "record that server too, and keep the incident again")
+			s.Copies[c.Address] = p.newStub(callsTo(c.Address, ""), "record that server too, and keep the incident again")
 		}
 	}
 	stubs := map[string]*stub{}
@@ -184,7 +184,7 @@ func (p *player) script(t Timing) simkernel.Script {
 				continue
 			}
 			if stubs[process.Service] == nil {
-				stubs[process.Service] = newStub(callsTo("", process.Service), fmt.Sprintf("give --binary %s=PATH", process.Service))
+				stubs[process.Service] = p.newStub(callsTo("", process.Service), fmt.Sprintf("give --binary %s=PATH", process.Service))
 			}
 			s.Copies[route.Dialled] = stubs[process.Service]
 		}

@@ -2,13 +2,16 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"log"
 	"net/http"
 	"os"
 	"runtime"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -39,10 +42,27 @@ func sweep(period time.Duration) {
 	}
 }
 
+// lookAround asks of the machine what many services do as they start.
+func lookAround(folder string) {
+	_, statErr := os.Stdout.Stat()
+	found, listErr := os.ReadDir(folder)
+	null, nullErr := os.OpenFile(os.DevNull, os.O_WRONLY, 0)
+	random, randomErr := os.Open("/dev/urandom")
+	_, readErr := io.CopyN(struct{ io.Writer }{null}, random, 16)
+	if err := errors.Join(statErr, listErr, nullErr, randomErr, readErr); err != nil || len(found) != 1 || !found[0].IsDir() {
+		log.Fatal(found, err)
+	}
+	syscall.Umask(0o077)
+	os.Stdout.Sync()
+}
+
 func main() {
 	for _, arg := range os.Args[1:] {
 		name, value, _ := strings.Cut(arg, "=")
 		settings[name] = value
+	}
+	if folder := settings["looks"]; folder != "" {
+		lookAround(folder)
 	}
 	_, zone := time.Now().Zone()
 	workers := 2
