@@ -24,12 +24,12 @@ The reason names the conditions that nothing can show: the files that a new buil
 
 ## Explain
 
-With no `--about` it explains the first match, by an id that this shares with requests. It tries up to seven delays of each of at most 48 events of the story, and one delay of each of at most 24 others. No delay is longer than the window lasts after the symptom.
+With no `--about` it explains the first match, by an id that this shares with requests. It tries up to eight delays of each of at most 48 events of the story, and one delay of each of at most 24 others. No delay is longer than the window lasts after the symptom.
 It rules timing out only if it has tried them all, and the symptom surely persisted; in JSON, see `timing_ruled_out`, `untried` and `inconclusive`. It delays an audit too where it must, but tries no other two changes at once, so it misses a symptom that needs both.
 
 ## Another build
 
-Both binaries must have been built by 0.6 or later, and the old one must have symbols. The new process reads this machine's files, relative to the current folder, and cannot change them. So does the control's, which is the window's own binary. The verdict names them, and one that is newer than the window is a guess.
+Both binaries must have been built by 0.6 or later, and the old one must have symbols. The new process reads this machine's files, relative to the old one's `$PWD` or else the current folder, and cannot change them. So does the control's, which is the window's own binary. The verdict names them, and one that is newer than the window is a guess.
 It has no terminal, sees the addresses that the old process used, finds the names that the old one had looked up, and may register with Consul again. It cannot open a new connection with TLS to an outside server. An outside client's open connection carries on only if it is plain HTTP/1. A build of 0.6 has fresh random seeds in each rerun.
 
 - To show that an audit still runs, a control may repeat its request. Only an outside client's HTTP/1 request can be repeated.
@@ -63,7 +63,7 @@ A pool can ping and prepare statements with no guess. A connection to PostgreSQL
 | Between two recorded processes | In a rerun |
 |---|---|
 | A firewall, or a translated server's address | The connection is carried, in any protocol, if [its two ends are linked](order.md#connections-with-no-tags). |
-| A proxy, or NAT of both addresses, for HTTP or gRPC in the clear | Each request and reply is passed on with its recorded latency, so a caller's timeout and retry really happen. A new request is rewritten like a recorded one for the same first path element or gRPC service, and goes to the same server. A reply gets the edits that the recorded one got, but for compression, and is passed on in pieces if that was. The proxy hangs up on the server when its client does, and queues nothing. |
+| A proxy, or NAT of both addresses, for HTTP or gRPC in the clear | Each request and reply is passed on with its recorded latency, so a caller's timeout and retry really happen. A new request is rewritten like a recorded one for the same method, host and path, ids aside, and goes to the same server. A reply gets the edits that the recorded one got, but for compression, and is passed on in pieces if that was. The proxy hangs up on the server when its client does, and queues nothing. |
 | Any other: with TLS, for another protocol, or from one version of HTTP to another | Each side reads what it read in the recording. That is a guess once the change has reached the other. |
 
 These are guesses: which replica gets a new or reordered request, which a control tests; whatever follows a retry or a timeout of the proxy's own in the recording; a stream that began before the checkpoint; a longer wait for a route, more requests at once, or a higher rate, than the recording shows the proxy passing or [its limits](../../docs/scratch.md#declarations) allow; a 5xx or an `UNAVAILABLE` that the recording never has it pass on; an edit that depends on the reply; and a server that gives no reply.

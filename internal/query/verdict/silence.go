@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 
 	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/rerun"
@@ -337,7 +338,10 @@ func (s *silence) isAnothers(found symptom) bool {
 
 // ambiguity objects if no symptom holds the story's text, and yet some may belong to the story.
 func (s *silence) ambiguity() *objection {
-	if s.cured || len(s.changed.unrelated)+len(s.recorded.unrelated) == 0 {
+	if s.cured {
+		return s.anotherVictim()
+	}
+	if len(s.changed.unrelated)+len(s.recorded.unrelated) == 0 {
 		return nil
 	}
 	during := func(found symptom) bool {
@@ -359,4 +363,45 @@ func (s *silence) ambiguity() *objection {
 		why:    fmt.Sprintf("No match of the symptom holds %q, so it is not known whether one such as %s belongs to the story", s.About, quote(example)),
 		remedy: "leave out --about, or give it text that the symptom has",
 	}
+}
+
+// anotherVictim objects to a match that only the rerun has, if the story's work raised it, or it names a rival of the story's.
+// The change has then only turned who loses the race.
+func (s *silence) anotherVictim() *objection {
+	timeless := func(found symptom) string { return times.ReplaceAllString(found.text, "") }
+	for _, found := range s.changed.unrelated {
+		names := s.changed.namesIn(found)
+		isRecorded := func(was symptom) bool {
+			return timeless(was) == timeless(found) || len(names) > 0 && slices.Equal(s.recorded.namesIn(was), names)
+		}
+		if slices.ContainsFunc(s.recorded.unrelated, isRecorded) {
+			continue
+		}
+		starts, err := s.is.trace(s.is.at(found.Segment.Process, found.Record.Seq))
+		isStorys := err != nil || slices.ContainsFunc(starts, func(start *step) bool { return start.call != nil && s.inStory(start.call) })
+		if isStorys || slices.ContainsFunc(names, s.namesRival) {
+			return &objection{
+				why:    fmt.Sprintf("The symptom may only have moved: the rerun has %s, which does not hold %q and yet came of the story or its rival", quote(found), s.About),
+				remedy: "leave out --about, or use a longer delay",
+			}
+		}
+	}
+	return nil
+}
+
+// namesRival reports whether an id is in a recorded request that was served beside a like one of the story's.
+func (s *silence) namesRival(id string) bool {
+	var own, named []*call
+	for _, c := range s.was.calls {
+		if c.serves && s.recorded.story[c.request.id()] != 0 {
+			own = append(own, c)
+		} else if c.serves && strings.Contains(s.recorded.requests[c.request.id()], id) {
+			named = append(named, c)
+		}
+	}
+	return slices.ContainsFunc(own, func(a *call) bool {
+		return slices.ContainsFunc(named, func(b *call) bool {
+			return a.method == b.method && a.request.process.Service == b.request.process.Service && a.began <= b.ended && b.began <= a.ended
+		})
+	})
 }
