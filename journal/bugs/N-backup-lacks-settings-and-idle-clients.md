@@ -21,3 +21,5 @@ A limit on connections to Redis is of the same kind. Nearly every delay makes a 
 
 **Later still.** The second is fixed where it gives a false all-clear. A timeout shows as a failure, so `cured` and `absent` now need a control in which the copy times out; see [the decision](../premises.md#limits-that-nothing-shows). `settings` declares what the backup lacks.
 The third is open. So is an isolation level that was set after the backup.
+
+**Last.** A verdict that has this condition in one of the story's processes is no longer `confirmed`. Its headline reads `CURED ONLY IF ...`, since "cured, not confirmed" was read as cured, and `explain` still lists such a cause (`TestAPremiseAboutTheStorysOwnProcessLeavesAVerdictUnconfirmed`). A listed proxy's rate still has no control for `caused` or `persists`.

@@ -13,3 +13,5 @@ Live, a late request prints `overlapped: true`. The same delay in a rerun prints
 No rule does better from the record. The live run and the serial one have the same events and checkpoints, so a rule either refuses every process that offloaded, or is wrong in one of them. For a time this was a guess that only a declaration lifted; [offload-by-default.md](../offload-by-default.md) says why it no longer is.
 
 **Tests.** `TestMemoryThatVerifiesAfterAnOffloadIsListedAndIsNoGuess` in `test/conformance`. `TestKnownIssueARerunLacksARaceThatLeftNoTrace` shows what is left.
+
+**Later.** If the process is the story's, the verdict is no longer `confirmed`, and its headline gives the condition (`TestAPremiseAboutTheStorysOwnProcessLeavesAVerdictUnconfirmed`). A bystander's offload leaves the mark, or few verdicts of a busy fleet would have it.

@@ -61,6 +61,8 @@ type Cause struct {
 	cure *cure
 	// inScope says that it cures the story by itself.
 	inScope bool
+	// isConditional says that it cures with all the traffic, but only if something holds that nothing can show.
+	isConditional bool
 }
 
 // A Trial is one delay of a cause's event that the search tried, with no controls.
@@ -69,7 +71,7 @@ type Trial struct {
 	Verdict verdict.Verdict `json:"verdict"`
 }
 
-func (c Cause) stands() bool { return c.Confirmed || c.inScope }
+func (c Cause) stands() bool { return c.Confirmed || c.inScope || c.isConditional }
 
 // An explainer has one search's state.
 type explainer struct {
@@ -128,6 +130,8 @@ func (e *explainer) search(ctx context.Context) (*Explanation, error) {
 	x := e.explanation(causes, s.conclude(confirmed))
 	if confirmed == 0 {
 		x.Leads = e.leads(s)
+	} else if causes[0].isConditional {
+		x.Conclusion = "The symptom depends on timing, if the condition in the cause's reason holds."
 	}
 	x.RuledOut, x.Untried, x.Inconclusive = strings.HasPrefix(x.Conclusion, ruledOut), s.untried, len(s.with(verdict.Inconclusive))
 	return x, nil
@@ -223,6 +227,7 @@ func (e *explainer) confirmCure(ctx context.Context, c *cure) (*Cause, error) {
 		}
 		cause = &Cause{Message: c.ID, Threshold: c.least, RerunFlags: flags, Confirmed: o.Confirmed, Reason: o.Reason, Sources: []Source{}, cure: c}
 		cause.inScope = o.Verdict == verdict.Cured && o.HeldBack != nil
+		cause.isConditional = o.Verdict == verdict.Cured && o.HeldBack == nil && len(o.OnlyIf) > 0
 		if cause.stands() {
 			break
 		}

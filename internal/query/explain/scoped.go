@@ -58,6 +58,7 @@ func (x *Explanation) Confirm(ctx context.Context, judge func(context.Context, r
 			return err
 		} else if judged != nil {
 			cause.Confirmed, cause.Reason, cause.RerunFlags = judged.Confirmed, judged.Reason, append(judged.RerunFlags, "--traffic", "all")
+			cause.isConditional = judged.isConditional
 			causes = append(causes, cause)
 		}
 		if judged != nil && judged.Confirmed {

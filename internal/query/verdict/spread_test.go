@@ -91,3 +91,15 @@ func TestAChangeThatTurnsWhoLosesARaceIsNoCure(t *testing.T) {
 		}
 	}
 }
+
+func TestAPremiseAboutTheStorysOwnProcessLeavesAVerdictUnconfirmed(t *testing.T) {
+	const order = "POST /order?id=SHP-1"
+	for process, isConfirmed := range map[string]bool{"desk": false, "a bystander": true} {
+		e := delayed(t, "SHP-1", []entry{{10, abi.Deliver, 5, order}, {20, abi.Send, 5, order}}, []entry{{110, abi.Deliver, 5, order}, {120, abi.Send, 5, order}})
+		e.report.FirstDifference, e.report.Conditions = nil, []simkernel.Condition{{Process: process, Premise: "it had no data race"}}
+		o, err := e.decide(nil, true)
+		if err != nil || o.Verdict != Absent || o.Confirmed != isConfirmed || strings.Contains(o.Condition(), "ONLY IF it had no data race") == isConfirmed {
+			t.Errorf("with a premise about %s, the outcome is %+v, %v", process, o, err)
+		}
+	}
+}

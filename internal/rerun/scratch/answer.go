@@ -282,7 +282,7 @@ func (x *exchange) finish(a engine.Answer) {
 		reply.Condition, reply.MayTimeOut = x.condition(stands), x.mayTimeOut()
 	}
 	if x.wasHeld {
-		reply.Condition = RaceCondition
+		reply.Staging = RaceCondition
 	}
 	switch {
 	case guess != nil:

@@ -140,6 +140,17 @@ func (p *process) guessOf(d *Doubt) Guess {
 	return Guess{d.Doubt, p.Process.ID, d.varied, d.isChosen, d.isOfRequest, d.overdue}
 }
 
+// A Condition is a premise about what one process held or was told, which no control can test.
+type Condition struct{ Process, Premise string }
+
+// presumeOf is presume for such a premise.
+func (w *World) presumeOf(p *process, premise string) {
+	c := Condition{p.Process.Name, premise}
+	if w.presume(premise); premise != "" && !slices.Contains(w.outcome.Conditions, c) {
+		w.outcome.Conditions = append(w.outcome.Conditions, c)
+	}
+}
+
 // presume adds one of the outcome's Premises, unless it is "".
 func (w *World) presume(premise string) {
 	if premise != "" && !slices.Contains(w.outcome.Premises, premise) {

@@ -106,6 +106,6 @@ func (p *process) doubtMemory() {
 	case slices.ContainsFunc(p.Offloading.Firsts, isUnproved):
 		d := p.list(p.leftAt, "its memory", "it had computed on several cores since its checkpoint, so it began from a serial run that agrees with the recording; a data race that changed nothing recorded is not in that run")
 		d.Time = p.departure.Time
-		p.world.presume("no process that computed on several cores had a data race which changed nothing recorded")
+		p.world.presumeOf(p, "no process that computed on several cores had a data race which changed nothing recorded")
 	}
 }

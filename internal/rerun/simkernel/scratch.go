@@ -52,6 +52,8 @@ type Reply struct {
 	WasKeptBack bool
 	// Condition is what must hold of the real server for this to be its answer, though no backup can show that; or "".
 	Condition string
+	// Staging is the same for what the model did to restore the incident after a restart, which the controls share.
+	Staging string
 	// MayTimeOut says that a timeout which the backup lacks would have come first.
 	MayTimeOut bool
 }
@@ -178,7 +180,8 @@ func (t *talk) takeReply(r Reply) {
 	if r.OtherAt != 0 && p.world.Alternative {
 		r.At = r.OtherAt
 	}
-	p.world.presume(r.Condition)
+	p.world.presumeOf(p, r.Condition)
+	p.world.presume(r.Staging)
 	p.world.outcome.Unseen.Timeouts = p.world.outcome.Unseen.Timeouts || r.MayTimeOut
 	for i := range r.Recorded {
 		if in := &r.Recorded[i]; in.Seq >= p.Resumes {

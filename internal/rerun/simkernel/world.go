@@ -115,6 +115,8 @@ type Outcome struct {
 	Scratch []ScratchUse `json:"scratch,omitempty"`
 	// Premises are what no recording or backup can show: which files a new build read, that WAL lacks no client, that no data race went unseen, and how a close race goes.
 	Premises []string `json:"premises,omitempty"`
+	// Conditions are those of them that keep a verdict from being confirmed, if their processes are the story's.
+	Conditions []Condition `json:"-"`
 	// Inbound are the declared proxies in front of the recorded processes, one for each set of limits.
 	Inbound []InboundProxy `json:"-"`
 	// Balanced names the processes that are behind a proxy or a translated address.

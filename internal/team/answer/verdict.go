@@ -56,6 +56,8 @@ func OfVerdict(o *verdict.Outcome) []Line {
 		headline += ", and confirmed."
 	case o.Traffic == verdict.StoryTraffic:
 		headline += " FOR THE STORY ALONE. That is NOT CONFIRMED with all the traffic."
+	case len(o.OnlyIf) > 0:
+		headline += o.Condition() + "."
 	default:
 		headline += ", but NOT CONFIRMED."
 	}
