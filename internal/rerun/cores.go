@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"reprise.dev/reprise/internal/rerun/stores"
 )
@@ -49,9 +48,7 @@ func (c Cores) impose(executable []byte, env []string) (_ []string, variables ma
 	if err != nil {
 		return nil, nil, err
 	}
-	isSet := slices.ContainsFunc(env, func(setting string) bool {
-		return strings.HasPrefix(setting, "GOMAXPROCS=") && setting != "GOMAXPROCS="
-	})
+	isSet := Command{Env: env}.variable("GOMAXPROCS") != ""
 	if symbols[numCPUVariable] == 0 {
 		// The table of functions stays in a stripped binary, with the names of those that were inlined.
 		if bytes.Contains(executable, []byte("\x00runtime.NumCPU\x00")) {

@@ -283,12 +283,16 @@ func stringsAt(memory stores.Memory, address uint64) (all []string) {
 	return all
 }
 
-// startingFolder returns a life's $PWD, or "".
-func startingFolder(w *window.Window, l *baseline.Life) string {
+// variableOf returns one of a life's environment, or "".
+func variableOf(w *window.Window, l *baseline.Life, name string) string {
 	c, _ := commandOf(w, l.Segments[0]) // with no symbols, there is none
+	return c.variable(name)
+}
+
+func (c Command) variable(name string) string {
 	for _, setting := range c.Env {
-		if folder, ok := strings.CutPrefix(setting, "PWD="); ok {
-			return folder
+		if value, ok := strings.CutPrefix(setting, name+"="); ok {
+			return value
 		}
 	}
 	return ""

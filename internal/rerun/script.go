@@ -151,14 +151,18 @@ func (play Play) simulate(ctx context.Context, w *window.Window, actors []*actor
 	for _, a := range actors {
 		lives, cast = append(lives, a.life), append(cast, a)
 	}
+	startOf := func(l *baseline.Life) Start {
+		return play.Starts[slices.IndexFunc(play.Starts, func(s Start) bool { return s.Name == l.Process.Name })]
+	}
 	names := func(l *baseline.Life, fd int32) []byte {
 		if fd != preamble.NamesFD {
 			return nil
 		}
-		return []byte(play.Starts[slices.IndexFunc(play.Starts, func(s Start) bool { return s.Name == l.Process.Name })].Names)
+		return []byte(startOf(l).Names)
 	}
 	simulation := simkernel.New(lives, cast, nil)
 	simulation.Options = simkernel.Options{Tolerance: ModelError.Microseconds(), Preamble: names, LocalFile: play.File, LocalFolder: localFolder(), Hosts: "\n", Sinks: play.Sinks}
+	simulation.Variable = func(l *baseline.Life, name string) string { return startOf(l).variable(name) }
 	executor := startExecutor(actors, false)
 	defer executor.shutDown()
 	if err := simulation.RunUp(ctx, w.From, executor.play); err != nil {

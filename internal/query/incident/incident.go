@@ -141,6 +141,14 @@ type Baseline struct {
 	// Timers has those of each process that has a Timer. Pending counts, by service, the story's work that was left as a run ended.
 	Timers  map[string]Timers `json:"timers,omitempty"`
 	Pending map[string]int    `json:"pending,omitempty"`
+	// Spreads has, by service and method, the story's requests that several replicas served.
+	Spreads map[string]Spread `json:"spreads,omitempty"`
+}
+
+// A Spread is how many requests were served, and by how many processes.
+type Spread struct {
+	Requests  int `json:"requests"`
+	Processes int `json:"processes"`
 }
 
 // Timers are those that one process fired in the background, from the story's first on.

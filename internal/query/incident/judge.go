@@ -145,7 +145,7 @@ func (p *player) judge(runs []*run, unmet string) *Result {
 			doubt = cmp.Or(doubt, fmt.Sprintf("%.160q looks like the symptom in another form. If it is, change the file's symptom", line))
 		}
 	}
-	if doubt = cmp.Or(doubt, p.unheard(runs), unmet); doubt != "" {
+	if doubt = cmp.Or(doubt, p.gathered(runs[0]), p.unheard(runs), unmet); doubt != "" {
 		return &Result{Verdict: verdict.Inconclusive, Reason: strings.TrimSuffix(doubt, ".") + "."}
 	}
 	timings := "the timing"
@@ -319,6 +319,36 @@ func (inc *Incident) unserved(r *run) string {
 	}
 	if requests, _ := r.storeRequests(inc.Begins); inc.Baseline.UsesStore && requests == 0 {
 		return "The story no longer reaches any store" + hidden
+	}
+	return ""
+}
+
+// spreadsOf returns those of a run's requests of the story that more than one process of a service may serve.
+func (inc *Incident) spreadsOf(r *run) map[string]Spread {
+	all, seen := map[string]Spread{}, map[[2]string]bool{}
+	for _, m := range r.Said {
+		service := r.services[m.Process]
+		isReplica := func(p Process) bool { return p.Service == service && p.Name != m.Process }
+		if m.Kind != inspect.Deliver || m.Reply || m.Part || m.Protocol != "" || m.Method == nil || !r.InStory[m.ID] || !slices.ContainsFunc(inc.Processes, isReplica) {
+			continue
+		}
+		route := service + ": " + madeUp.ReplaceAllString(*m.Method, "N")
+		spread := all[route]
+		if spread.Requests++; !seen[[2]string{route, m.Process}] {
+			spread.Processes++
+		}
+		all[route], seen[[2]string{route, m.Process}] = spread, true
+	}
+	return all
+}
+
+// gathered describes rivals that a run has fewer processes serve than the baseline did, so that a mutex parts them. It may return "".
+func (inc *Incident) gathered(r *run) string {
+	spreads := inc.spreadsOf(r)
+	for _, route := range slices.Sorted(maps.Keys(spreads)) {
+		if was, is := inc.Baseline.Spreads[route], spreads[route]; is.Requests >= was.Requests && is.Processes < was.Processes {
+			return fmt.Sprintf("The story's requests to %s reached %d replicas with the recorded builds, and now reach %d, so the symptom may only be hidden", route, was.Processes, is.Processes)
+		}
 	}
 	return ""
 }

@@ -274,7 +274,7 @@ func (k *keeper) cutDown(ctx context.Context, shown []*run) error {
 // mayRead reports whether a binary has a variable's name. Those of the shell and of Reprise are no service's.
 func mayRead(executable []byte, name string) bool {
 	isAmbient := slices.Contains([]string{"_", "PATH", "PWD", "OLDPWD", "SHELL", "SHLVL", "TERM"}, name) || strings.HasPrefix(name, "REPRISE")
-	return !isAmbient && bytes.Contains(executable, []byte(name))
+	return !isAmbient && (name == "HOSTNAME" || bytes.Contains(executable, []byte(name))) // a run takes os.Hostname from that one
 }
 
 // reachesOf returns what some runs touch in each store, in the order of a player's.
@@ -353,7 +353,7 @@ func (k *keeper) setBaseline(runs []*run) {
 	if _, _, err := k.findFile(localZone); err != nil {
 		k.read[localZone] = &File{IsAbsent: true}
 	}
-	b.Timers, b.Pending = k.timersOf(first), map[string]int{}
+	b.Timers, b.Spreads, b.Pending = k.timersOf(first), k.spreadsOf(first), map[string]int{}
 	for _, r := range runs {
 		for service, left := range r.Pending {
 			b.Pending[service] = max(b.Pending[service], len(left))

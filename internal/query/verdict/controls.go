@@ -54,6 +54,12 @@ func (e *experiment) controls() []control {
 		}
 		all = append(all, c)
 	}
+	const mostReplicas = 3
+	for n := range min(e.report.MovedWays, mostReplicas) {
+		c := control{change: e.change, shows: shows, remedy: "apply the change live, with the real proxy"}
+		c.change.Imposed.MovedTo, c.change.Label = n+1, fmt.Sprintf("the same change, if only the requests that have moved go to other replicas (%d of %d)", n+1, e.report.MovedWays)
+		all = append(all, c)
+	}
 	if !shows {
 		all = append(all, e.limitControls()...)
 	}
@@ -84,7 +90,7 @@ func (e *experiment) placebo() rerun.Change {
 		c.Delays[i].By, c.Delays[i].Instead, c.Label = time.Microsecond, 0, "a delay of only 1µs"
 	}
 	for _, b := range e.change.Builds { // the rest of the change then stages the incident, and only the build is on trial
-		c.Delays, c.Faults, c.Hosts = e.change.Delays, e.change.Faults, e.change.Hosts
+		c.Delays, c.Advances, c.Faults, c.Hosts = e.change.Delays, e.change.Advances, e.change.Faults, e.change.Hosts
 		c.Builds, c.Label = append(c.Builds, rerun.Build{Service: b.Service}), "the old build, restarted in the same way"
 	}
 	for _, d := range e.report.Departures {

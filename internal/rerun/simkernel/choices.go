@@ -49,8 +49,17 @@ func (p *process) choose(id ChoiceID, seq uint64, why string, ways []string) int
 
 // chooseReplica returns the server that gets something new which the process sends to an address: the usual one, or one of some others.
 func (p *process) chooseReplica(address string, seq uint64, what string, usual *baseline.Opening, others []*baseline.Opening) *baseline.Opening {
+	var names []string
+	for _, other := range others {
+		names = append(names, nameOf(other))
+	}
+	return append([]*baseline.Opening{usual}, others...)[p.chooseAmong(address, seq, what, names)]
+}
+
+// chooseAmong is chooseReplica for the names of those others. It returns 0 for the usual one, and counts them from 1.
+func (p *process) chooseAmong(address string, seq uint64, what string, others []string) int {
 	if len(others) == 0 {
-		return usual
+		return 0
 	}
 	id, ways := ChoiceID{address, p.Process.ID, 1}, []string{""}
 	for _, earlier := range p.choices {
@@ -59,10 +68,9 @@ func (p *process) chooseReplica(address string, seq uint64, what string, usual *
 		}
 	}
 	for _, other := range others {
-		ways = append(ways, fmt.Sprintf("%s picks %s for %s's new %s %d, of the other replicas", address, nameOf(other), p.Process.Name, what, id.Nth))
+		ways = append(ways, fmt.Sprintf("%s picks %s for %s's new %s %d, of the other replicas", address, other, p.Process.Name, what, id.Nth))
 	}
-	way := p.choose(id, seq, "it was taken to give a new "+what+" to the replica that got a recorded one", ways)
-	return append([]*baseline.Opening{usual}, others...)[way]
+	return p.choose(id, seq, "it was taken to give a new "+what+" to the replica that got a recorded one", ways)
 }
 
 // listChoices returns the process's, once its doubts have been dated.
@@ -174,7 +182,8 @@ type pick struct {
 }
 
 // pickReplica returns the server for a request. For an extra one that is a choice. For any other it is a guess that Options.Alternative
-// varies, if the proxy has been sent a new request, or this one has changed places with another.
+// varies, if the proxy has been sent a new request, or this one has changed places with another, or finds the replicas otherwise busy.
+// Unseen.MovedTo varies it for the requests that have changed places alone.
 func (t *talk) pickReplica(r passage, write *abi.Record) (to *baseline.Opening) {
 	p, x := t.socket.owner, t.with.proxy
 	x.diverted = x.diverted || !r.isRecorded
@@ -183,18 +192,54 @@ func (t *talk) pickReplica(r passage, write *abi.Record) (to *baseline.Opening) 
 	switch to = r.like.server; {
 	case x.isExtra(p, r):
 		to = p.chooseReplica(t.with.address, write.Seq, "request", to, x.distinct(p.world, p.world.replicas(to, r.picks, true)))
-	case passes || x.diverted:
+	case passes || x.diverted || r.isOfStory && x.isOtherwiseBusy(r.like):
 		const enough = 8 // requests, to show which replicas a recorded one may get
 		if others := p.world.replicas(to, r.picks, len(r.picks) < enough); len(others) > 0 {
 			d := p.doubt(write.Seq, t.with.address, "it was taken to pick the same replica as for the recorded request, though it is asked in another order")
 			d.Remedy, d.varied, p.varies = proxyRemedy, true, true
-			if p.world.Alternative {
+			if w := p.world; w.Alternative {
 				to = others[0]
+			} else if passes && (r.isOfStory || w.Story == "") {
+				others = x.distinct(w, others)
+				if x.diverted || len(others) > 1 { // or else Options.Alternative does the same
+					w.outcome.MovedWays = max(w.outcome.MovedWays, len(others))
+				}
+				if n := w.Imposed.MovedTo; n > 0 {
+					to = others[min(n, len(others))-1]
+				}
 			}
 		}
 	}
 	x.sawStory[nameOf(to)] = x.sawStory[nameOf(to)] || r.isOfStory
 	return to
+}
+
+// isOtherwiseBusy reports whether some server has more or fewer requests under way than it had at a recorded pick, which a proxy may balance by.
+func (x *proxy) isOtherwiseBusy(recorded pick) bool {
+	underWay := map[string]int{}
+	for _, s := range x.stays() {
+		if s.sent < recorded.sentAt && recorded.sentAt < s.to {
+			underWay[s.server]++
+		}
+	}
+	for server, l := range x.loads {
+		if server != "" && l.underWay != underWay[server] {
+			return true
+		}
+	}
+	return false
+}
+
+// sharePort returns the listener that gets a connection which the recording lacks, if several processes listen at its address with SO_REUSEPORT.
+func (s *socket) sharePort(first *socket) *socket {
+	all, ways := []*socket{first}, []string{}
+	for _, l := range s.candidates(s.remote, abi.Listening) {
+		isShared := l.descriptors > 0 && l.kind == abi.Listening && l.owner.Process.Host == first.owner.Process.Host && baseline.Address(l.local) == baseline.Address(first.local)
+		if isShared && !slices.ContainsFunc(all, func(other *socket) bool { return other.owner == l.owner }) {
+			all, ways = append(all, l), append(ways, l.owner.Process.Name)
+		}
+	}
+	return all[s.owner.chooseAmong(s.reaches(), s.owner.seq, "connection", ways)]
 }
 
 // replicas returns the other servers that a proxy might have picked, each as a connection or a listener of its own.

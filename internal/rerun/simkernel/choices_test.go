@@ -83,3 +83,35 @@ func TestARequestThatTheProxyWasNeverSeenToRouteIsAGuess(t *testing.T) {
 		t.Errorf("without their ids, two paths are %s and %s", a, b)
 	}
 }
+
+func TestANewConnectionToASharedPortMayReachAnyOfItsProcesses(t *testing.T) {
+	const shared = "127.0.0.1:80"
+	for way := range 2 {
+		w, ps := changed(lifeOf("client", "h"), lifeOf("a", "h", listening(shared)), lifeOf("b", "h", listening(shared)))
+		w.Imposed.Ways = map[ChoiceID]int{{Address: shared, Nth: 1}: way}
+		ps[0].departs()
+		if s := ps[0].dialled(10*ms, shared); s.peer == nil || s.peer.owner != ps[1+way] || len(ps[0].choices) != 1 {
+			t.Errorf("way %d ends in %v, with the choices %v", way, s.connectErr, ps[0].choices)
+		}
+	}
+}
+
+func TestARecordedRequestMayGoElsewhereIfItHasMovedOrItsReplicaIsBusy(t *testing.T) {
+	for _, c := range []struct {
+		sentAt        int64
+		busy, movedTo int
+		want          string
+		isVaried      bool
+	}{{0, 0, 2, "a", false}, {0, 1, 0, "a", true}, {50 * ms, 0, 1, "b", true}, {50 * ms, 0, 2, "c", true}} {
+		usual := opening(4, abi.Stream)
+		w, ps := changed(lifeOf("client", "h"), lifeOf("a", "h", usual), lifeOf("b", "h", listening("127.0.0.1:2")), lifeOf("c", "h", listening("127.0.0.1:3")))
+		w.Imposed.MovedTo = c.movedTo
+		client := &talk{socket: &socket{owner: ps[0]}, with: &outsider{address: "proxy"}}
+		x := client.with.asProxy()
+		x.loadsOf("a")[1].underWay, x.storyLeft[""] = c.busy, 1
+		request := passage{like: pick{server: usual}, picks: []pick{{usual, 0}, {usual, 20 * ms}}, isRecorded: true, isOfStory: true}
+		if got := nameOf(client.pickReplica(request, &abi.Record{Time: c.sentAt})); got != c.want || ps[0].varies != c.isVaried {
+			t.Errorf("%+v: it goes to %s, and a control is asked for: %v", c, got, ps[0].varies)
+		}
+	}
+}

@@ -151,7 +151,7 @@ func (p *process) answerAfresh(q *Question, r *abi.Record) bool {
 		r.Result, r.Data = int64(len(name)), pieces(name)
 	case kernel.SysUname:
 		names := make([]byte, 6*nameSize)
-		for i, name := range []string{"Linux", p.Process.Host, "6.1.0", "", "x86_64"} {
+		for i, name := range []string{"Linux", p.hostname(), "6.1.0", "", "x86_64"} {
 			copy(names[i*nameSize:][:nameSize-1], name)
 		}
 		r.Data = pieces(names)

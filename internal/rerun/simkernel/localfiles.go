@@ -201,3 +201,14 @@ func (p *process) blameMissingFiles() bool {
 	d.unanswered, d.Remedy = true, "run the command in a folder that has the service's files"
 	return true
 }
+
+// hostname is a new build's: the old one's $HOSTNAME, which tells a pod from the others of its node, or else its host's name.
+func (p *process) hostname() string { return cmp.Or(p.variable("HOSTNAME"), p.Process.Host) }
+
+// variable returns one of the environment in which a new build was started, or "".
+func (p *process) variable(name string) string {
+	if p.world.Variable == nil {
+		return ""
+	}
+	return p.world.Variable(p.Replaces, name)
+}

@@ -109,7 +109,7 @@ func (s *socket) chooseListener(first *socket) *socket {
 			return l
 		}
 	}
-	return first
+	return s.sharePort(first)
 }
 
 // untaggedLatency is that of a connection whose recorded twin had no tags, and so shows only how long its handshake took. Otherwise it is 0.

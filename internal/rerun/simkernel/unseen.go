@@ -21,6 +21,8 @@ type Unseen struct {
 	Retries bool
 	// Ways, in a control, has the way that each choice takes, if that is not its first.
 	Ways map[ChoiceID]int
+	// MovedTo, in a control, says which other replica gets each request of the story that has changed places with another, counting from 1.
+	MovedTo int
 }
 
 // A Refusal is that of the first request which a proxy is sent from a time on.

@@ -133,6 +133,8 @@ type Outcome struct {
 	Omissions *Omissions `json:"-"`
 	// Varies is set if the run made a choice that Options.Alternative makes otherwise.
 	Varies bool `json:"-"`
+	// MovedWays is the greatest Unseen.MovedTo that makes a run of its own.
+	MovedWays int `json:"-"`
 	// Choices are those that controls must make otherwise; see choices.go.
 	Choices []Choice `json:"-"`
 	// VariesByWork is the same for the time that a copy's processor took. That differs by chance, so nothing else here depends on it.
@@ -192,6 +194,8 @@ type Options struct {
 	LocalFolder string
 	// StartingFolder returns the one in which a life was started, or "". It may be nil.
 	StartingFolder func(*baseline.Life) string
+	// Variable returns one of the environment in which a life was started, or "". It may be nil.
+	Variable func(life *baseline.Life, name string) string
 	// Sinks are the outside addresses of which the operator declares that nothing comes of what they are sent.
 	Sinks []string
 	// Hosts, if not "", are the names in the /etc/hosts of such a process, besides localhost.
