@@ -131,8 +131,10 @@ type outcome struct {
 	observer Observer
 	parts    func(s *window.Segment, of *abi.Record, part []byte) error
 	notes    bool
-	keys     bool
-	logging  bool
+	// runsOn lets the process go on after its log's last event, so that the notes show which of its goroutines then end or wait.
+	runsOn  bool
+	keys    bool
+	logging bool
 
 	Counts
 	recorded, regenerated Digest

@@ -77,6 +77,7 @@ func TestOnlyAFixPassesAKeptIncident(t *testing.T) {
 		{"a fix that refuses with 200", "", "workers=one refusal=200", false, verdict.Cured},
 		{"a fix with the same sweep", "sweep=2s", "sweep=2s workers=one", false, verdict.Cured},
 		{"a fix that looks at its machine", "", "workers=one looks=testdata", false, verdict.Cured},
+		{"a fix whose goroutine ends after the last event", "", "workers=one mails=yes", false, verdict.Cured},
 		{"a fix, and an old file", "", "workers=one", true, verdict.Cured},
 		{"a pool of GOMAXPROCS", "", "workers=procs", false, verdict.Persists},
 		{"a pool of NumCPU", "", "workers=cpus", false, verdict.Persists},

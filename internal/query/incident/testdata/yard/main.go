@@ -90,6 +90,13 @@ func main() {
 			fmt.Fprintln(w, "refused")
 			return
 		}
+		if settings["mails"] != "" {
+			go func() {
+				time.Sleep(3 * time.Second)
+				fmt.Println("mailed", seat)
+				_ = fmt.Sprint(sold(seat, 0))
+			}()
+		}
 		time.Sleep(200 * time.Millisecond)
 		if wait, err := time.ParseDuration(settings["reports"]); sold(seat, 1) > 1 && period == 0 {
 			report := func() { fmt.Println("SOLD TWICE:", seat) }
