@@ -127,13 +127,13 @@ func (p *process) findMatch(r *abi.Record, content baseline.Content) match {
 		if first >= 0 && (all[first].Time <= r.Time || len(all) == 1) {
 			best = cmp.Or(best, all[first])
 		}
-		return match{best, best != nil && len(all) > 1 && !known.OfStory && hasPassed(all, best, r.Time)}
+		return match{best, best != nil && len(all) > 1 && !known.OfStory && p.hasPassed(all, best, r.Time)}
 	}
 	all := p.alike(likeness{method: method, reply: place.Reply})
 	best := choose(all, func(d *baseline.Delivery) bool {
 		return content.Sum == 0 || !p.Contents[d.Seq].OfStory || d == placed && distance(d) <= modelError
 	})
-	return match{best, best != nil && hasPassed(all, best, r.Time)}
+	return match{best, best != nil && p.hasPassed(all, best, r.Time)}
 }
 
 // between returns those of some deliveries that came from one time through another.
@@ -142,10 +142,12 @@ func between(all []*baseline.Delivery, from, to int64) []*baseline.Delivery {
 	return all[:sort.Search(len(all), func(i int) bool { return all[i].Time > to })]
 }
 
-// hasPassed reports whether one of some deliveries, were it to come now, would have changed places with another.
-func hasPassed(all []*baseline.Delivery, d *baseline.Delivery, now int64) bool {
+// hasPassed reports whether one of some deliveries, were it to come now, may have changed places with another. It has not with an earlier one that has come.
+func (p *process) hasPassed(all []*baseline.Delivery, d *baseline.Delivery, now int64) bool {
 	from, to := min(d.Time, now), max(d.Time, now)
-	return to-from > modelError && len(between(all, from-modelError, to+modelError)) > 1
+	return to-from > modelError && slices.ContainsFunc(between(all, from-modelError, to+modelError), func(other *baseline.Delivery) bool {
+		return other.Seq > d.Seq || other.Seq < d.Seq && !p.claimed[other.Seq]
+	})
 }
 
 // recordedAs returns the recorded delivery that r stands for. At the head of a call, r's bytes are not known yet, so only a sure place serves.
@@ -154,7 +156,7 @@ func (p *process) recordedAs(r *abi.Record, atHead bool) match {
 	case atHead && scoped && r.Peer != 0:
 	case atHead:
 		d := p.deliveryAt(p.placeOf(r), r.Data)
-		if d != nil && (r.Peer == 0 || !p.claimed[d.Seq] && !hasPassed(p.alike(likeness{method: d.Method}), d, r.Time)) {
+		if d != nil && (r.Peer == 0 || !p.claimed[d.Seq] && !p.hasPassed(p.alike(likeness{method: d.Method}), d, r.Time)) {
 			return match{Delivery: d}
 		}
 	case !scoped:
