@@ -77,7 +77,7 @@ func (b *Broker) Attach(p *window.Process, o *baseline.Opening, deliver func(sim
 	if o == nil {
 		deliver(simkernel.Reply{At: b.now, Bytes: []byte(`INFO {"server_id":"rerun","version":"2.9.0","proto":1,"headers":true,"max_payload":1048576}` + "\r\n")})
 	}
-	return &client{broker: b, name: p.Name, deliver: deliver, strayed: true}
+	return &client{broker: b, name: p.Name, service: p.Service, cluster: p.Cluster, deliver: deliver, strayed: true}
 }
 
 // MovedWrite is for simkernel.Copy. Core NATS stores nothing.
@@ -124,12 +124,18 @@ func (b *Broker) publish(by *client, said content, now int64) {
 	}
 }
 
-// publishNew sends a message where a recorded one of its subject went, and returns that one, or nil.
+// publishNew sends a message where a recorded one of its subject went, and as slowly as one of the same publisher, and returns that one, or nil.
 func (b *Broker) publishNew(by *client, said content, now int64) *publication {
-	like := nearest(b.routes[said.route()], now, func(p *publication) bool { return p.messages != nil })
+	heard := func(fits func(*client) bool) *publication {
+		return nearest(b.routes[said.route()], now, func(p *publication) bool { return p.messages != nil && fits(p.by) })
+	}
+	like := cmp.Or(heard(func(c *client) bool { return c.name == by.name }), heard(func(c *client) bool { return c.cluster == by.cluster }), heard(func(*client) bool { return true }))
 	if like == nil {
 		by.guess(now, "the recording does not show who subscribes to %s", said.subject)
 		return nil
+	}
+	if like.by.cluster != by.cluster {
+		by.guess(now, "a new message of %s was taken to arrive as soon as one from another cluster had", said.subject)
 	}
 	if !b.hasOneRoute(said) {
 		by.guess(now, "messages of %s went to different subscribers, and a new one went where a recorded one had", said.subject)

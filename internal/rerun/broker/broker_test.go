@@ -32,3 +32,18 @@ func TestANewMessageIsAGuessUnlessAQueueGroupIsRuledOut(t *testing.T) {
 		}
 	}
 }
+
+func TestANewMessageIsAsSlowAsItsOwnClustersOrAGuess(t *testing.T) {
+	for cluster, want := range map[string]int64{"ap": 90_000, "us": 300, "eu": 0} {
+		b, guessed := &Broker{published: map[string]int{}}, false
+		reader, said := &client{broker: b, name: "reader", plain: map[string]bool{"1": true}}, content{subject: "orders"}
+		from := func(cluster string, at, took int64) *publication {
+			return &publication{content: said, by: &client{name: cluster, cluster: cluster}, at: at, messages: []*message{{to: subscription{reader, "1"}, at: at + took}}}
+		}
+		b.routes = map[string][]*publication{"orders": {from("ap", -100_000, 90_000), from("us", 0, 300)}}
+		by := &client{broker: b, name: "new", cluster: cluster, deliver: func(r simkernel.Reply) { guessed = guessed || r.Guess != "" }}
+		if b.publish(by, said, 0); guessed != (want == 0) || want != 0 && reader.lastDue[by] != want {
+			t.Errorf("from %s it takes %d µs, and is a guess: %v", cluster, reader.lastDue[by], guessed)
+		}
+	}
+}

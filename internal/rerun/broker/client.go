@@ -14,6 +14,7 @@ import (
 type client struct {
 	broker  *Broker
 	name    string // of its process
+	cluster string
 	service string
 	opening *baseline.Opening // nil if the rerun made it
 	deliver func(simkernel.Reply)

@@ -103,7 +103,7 @@ func Find(lives []*baseline.Life, change, until, tolerance int64) (found []*Brok
 			}
 			address := baseline.Address(o.Remote)
 			b := cmp.Or(all[address], &Broker{Address: address, change: change, until: until, tolerance: tolerance})
-			all[address], b.clients = b, append(b.clients, &client{broker: b, name: l.Process.Name, service: l.Process.Service, opening: o, families: map[string]bool{}, plain: map[string]bool{}})
+			all[address], b.clients = b, append(b.clients, &client{broker: b, name: l.Process.Name, service: l.Process.Service, cluster: l.Process.Cluster, opening: o, families: map[string]bool{}, plain: map[string]bool{}})
 		}
 	}
 	for _, address := range slices.Sorted(maps.Keys(all)) {
