@@ -258,6 +258,8 @@ func TestASpinInAFunctionWithADirectiveIsPreempted(t *testing.T) {
 	tryProbes(t, probe{name: "norace-spin", env: "GOMAXPROCS=4"}, probe{name: "nosplit-spin", env: "GOMAXPROCS=4"})
 }
 
+func TestALoopMayFollowAFork(t *testing.T) { tryProbes(t, probe{name: "own-fork", anyHoles: true}) }
+
 func TestARecursionThroughTheLibraryLetsOtherGoroutinesRun(t *testing.T) {
 	tryProbes(t, probe{name: "library-recursion", fallback: "no preemption check", env: "GOMAXPROCS=4"})
 }

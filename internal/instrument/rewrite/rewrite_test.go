@@ -42,7 +42,7 @@ func TestTicks(t *testing.T) {
 		{name: "detached directive", src: "//go:nosplit\n\n// f spins.\nfunc f() {† a: for range n {‡ ‡goto a }; go func() { for {} }() }"},
 		{name: "nosplit with no loop", src: "//go:nosplit\nfunc f() { g(); g() }"},
 		{name: "nosplit in the library", standard: "os", src: "//go:nosplit\nfunc f() { for {} }"},
-		{name: "norace", src: "//go:norace\nfunc f() { for !flag.Load() {§} }"},
+		{name: "norace", src: "//go:norace\nfunc f() {† for !flag.Load() {‡} }"},
 		{name: "newer syntax", src: `func (T) M[P any]() { «for {¶}» }`},
 		{name: "one pass", standard: "bytes", src: `func f() { for _, b := range s { n += int(b) }; for i := 0; i < len(s); i++ { n++ } }`},
 		{name: "more than one pass", standard: "bytes", src: `func f() { for range s {§ for range s {} }; for range s {§ g() }; «for x {¶}» }`},

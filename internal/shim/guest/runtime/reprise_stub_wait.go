@@ -14,7 +14,7 @@ import (
 // But that stack can be neither grown nor unwound. So the goroutine makes the call from a spare stack, as an ordinary
 // one. Meanwhile its own stack stays in place, and the collector scans that conservatively; the stub has saved the
 // registers there. Both stacks are in Go's memory, so the process stays exact.
-// A long loop in a //go:nosplit function makes its preemption checks from a spare stack too.
+// A long loop in a //go:nosplit or //go:norace function makes its preemption checks from a spare stack too.
 
 // repriseFromStub is the bit that the stub for the instruction sets in a call's number.
 const repriseFromStub = 62
