@@ -237,9 +237,10 @@ func (x *exchange) judge(a engine.Answer) (stands bool, guess *engine.Doubt) {
 	return false, cmp.Or(doubt, x.doubtAnswer(a))
 }
 
-// doubtUnchanged is for an answer that is as it was. After other writes, the recording does not vouch for that.
+// doubtUnchanged is for an answer that is as it was. The recording does not vouch for that after other writes,
+// nor at another time if more than the data decides it.
 func (x *exchange) doubtUnchanged(a engine.Answer) *engine.Doubt {
-	if x.inOrder {
+	if x.inOrder && (!x.Random || !x.hasMoved()) {
 		return nil
 	}
 	return x.doubtAnswer(a)

@@ -131,6 +131,7 @@ type FixtureCopy struct {
 
 	storyAt  int64 // before this, the services are only starting
 	hasMade  []bool
+	defined  map[string]bool // the subjects that its run has set whole
 	racing   []*fixtureCall
 	sessions []*tlspipe.End
 }
@@ -147,7 +148,7 @@ func (f *LoadedFixture) Start(ctx context.Context, storyAt int64) (*FixtureCopy,
 	if err != nil {
 		return nil, err
 	}
-	return &FixtureCopy{LoadedFixture: f, runner: &runner{server: server, offset: f.Offset}, storyAt: storyAt, hasMade: make([]bool, len(f.Trips))}, nil
+	return &FixtureCopy{LoadedFixture: f, runner: &runner{server: server, offset: f.Offset}, storyAt: storyAt, defined: map[string]bool{}, hasMade: make([]bool, len(f.Trips))}, nil
 }
 
 // Close ends its server.
@@ -225,6 +226,16 @@ func (c *FixtureCopy) findRace(call *fixtureCall) string {
 	return fmt.Sprintf("it overlaps %s, which may have read before it and committed after it", c.racing[i].Text)
 }
 
+// lacks says what a request that is being answered may need, and neither the fixture nor an earlier write has given the copy; or it returns "".
+func (c *FixtureCopy) lacks(r *engine.Request) string {
+	rest := *r
+	rest.Subjects = slices.DeleteFunc(slices.Clone(r.Subjects), func(subject string) bool { return c.defined[subject] })
+	for _, subject := range r.Defines {
+		c.defined[subject] = true
+	}
+	return c.image.(engine.Loaded).Lacks(&rest)
+}
+
 // A fixtureClient is a simkernel.Line.
 type fixtureClient struct {
 	*line
@@ -267,7 +278,7 @@ func (cl *fixtureClient) ask(r *engine.Request) {
 	race := c.findRace(&fixtureCall{r, r.Sent, r.Sent + trip.There + trip.Back})
 	done := func(a engine.Answer) {
 		reply := simkernel.Reply{At: c.now + trip.Back, Bytes: cl.accepted.Seal(a.Bytes), End: a.End, Asked: r.Seq}
-		if why := cmp.Or(r.Unsupported, a.Guess, race, c.image.(engine.Loaded).Lacks(r)); why != "" {
+		if why := cmp.Or(r.Unsupported, a.Guess, race, c.lacks(r)); why != "" {
 			reply.Guess = fmt.Sprintf("the answer to %s cannot be known: %s", r.Text, why)
 		}
 		if r.IsAboutData() {

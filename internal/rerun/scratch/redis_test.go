@@ -123,6 +123,13 @@ func TestACopyOfRedisGivesTheRealAnswerOrAGuess(t *testing.T) {
 		"a read about a later time":             {"", []command{{"zadd k 1 a", ":1", 200, 200}, {"zcount k 0 NOW", ":1", 300, 3000}, {"zcard k", ":1", 4000, 4000}}, "", "first value"},
 		"a write of a later time":               {"", []command{{"zadd k NOW a", ":0", 200, 3000}, {"zcard k", ":1", 4000, 4000}}, ":0 :1", ""},
 
+		"a look before a key is first seen absent":  {"", []command{{"get k", "$-1", 3000, 1000}}, "", "may not have expired"},
+		"a look before a field is":                  {"", []command{{"hexists k who", ":0", 3000, 1000}}, "", "may not have expired"},
+		"a look after a key is first seen absent":   {"", []command{{"get k", "$-1", 1000, 3000}}, "$-1", ""},
+		"a look before a key is first seen present": {"", []command{{"get k", "$1\r\nx", 3000, 1000}}, "$1 x", ""},
+		"a write by a subcommand":                   {"", []command{{"xgroup create k g $ mkstream", "+OK", 200, 900}, {"xlen k", ":4", 300, 300}}, "", "first value"},
+		"a command that the server says varies":     {snapshot, []command{{"hscan h 0", "*2\r\n$1\r\n0\r\n*0", 200, 400}, {"hset h a b", ":1", 300, 300}}, "", "at random"},
+
 		"a read before a late renewal":       {"", append(hold, command{"hget k who", "$3\r\nann", 300, 3000}, command{"expire k 9", ":1", 1000, 3500}, command{"hlen k", ":1", 4000, 4000}), "", "\"hget k who\" cannot be known: the recording does not show the first value"},
 		"a late expiry":                      {"", []command{{"expire k 1", ":1", 200, 700}, {"hget k who", "$3\r\nann", 950, 950}, {"hget k who", "$-1", 1450, 1450}}, "", "first value"},
 		"a late script that reads the time":  {"", []command{{"eval return(redis.call('zcount',KEYS[1],0,redis.call('time')[1])) 1 k", ":0", 200, 1500}, {"zcard k", ":1", 2000, 2000}}, "", "first value"},

@@ -28,6 +28,12 @@ func (r *Recording) Date(backup string, latest int64) (Dating, error) {
 // Start is a time before which the recording has no request.
 func (r *Recording) Start() int64 { return min(r.From, r.Requests[0].Sent) }
 
+// MayMissWrite reports whether a request only reads, and was sent before every client's log had begun. Its answer may then
+// be from before a write that the recording lacks.
+func (r *Recording) MayMissWrite(read *Request) bool {
+	return read.Sent < r.From && len(read.Changes) == 0
+}
+
 // Mark marks the requests whose effect the backup holds, if that was made at a time. A transaction is held whole or not at all.
 func (d Dating) Mark(recording *Recording, at int64) {
 	for _, c := range recording.Conns {

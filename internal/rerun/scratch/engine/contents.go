@@ -16,6 +16,9 @@ type Contents struct {
 	Omitted []uint32         `json:"omitted,omitempty"`
 	// OmitsMore says that there were too many of those to list.
 	OmitsMore bool `json:"omits_more,omitempty"`
+	// HadNoBackup says that the store's keys began as they were first read. Only those of Known then have their real values.
+	HadNoBackup bool     `json:"had_no_backup,omitempty"`
+	Known       []string `json:"known,omitempty"`
 	// Unkept says why there are no contents, or is "".
 	Unkept string `json:"unkept,omitempty"`
 }

@@ -209,6 +209,7 @@ type Request struct {
 	Unanswered         bool
 	Answered, Finished int64  // when the first and the last bytes of the answer were read
 	Reads              []Read // those whose last byte is in the answer
+	Restored           bool   // the image holds its effect already
 	// Follows, if set, is the request that the answers show to have taken effect just before it.
 	Follows *Request
 	// StandsFor is set if its connection OnlyCounts. It is the recorded request, or one that was near.
@@ -261,7 +262,6 @@ type Meaning struct {
 	Timed       bool // its answer may depend on the store's clock
 	Random      bool // its answer may have something that the store picks, and a copy cannot pick again
 	Interrupted bool // the real store gave it up, at a cancel or a timeout
-	Restored    bool // the image holds its effect already
 	Undated     bool // it is another client's, and the image may or may not hold its effect; see Divided
 	Omitted     bool // it is part of a transaction that began before the log, so a copy cannot make it
 	// IdleUntil is a time before which it changed nothing, though it had been sent; or 0.

@@ -46,9 +46,12 @@ func (c *command) presence(key string, a *answer) presence {
 }
 
 // findBeginnings returns that of each subject.
-func findBeginnings(requests []*engine.Request, lasting engine.Lasting) map[string]*beginning {
-	all := map[string]*beginning{}
+func findBeginnings(recording *engine.Recording, lasting engine.Lasting) map[string]*beginning {
+	all, requests := map[string]*beginning{}, recording.Requests
 	for at, r := range requests {
+		if recording.MayMissWrite(r) {
+			continue
+		}
 		c, a := commandOf(r), parseAnswer(r.Answer)
 		for _, key := range c.keys {
 			subject, shown := subjectOf(key), c.presence(key, &a)

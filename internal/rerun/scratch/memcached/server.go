@@ -46,7 +46,7 @@ func (e *Engine) Restore(ctx context.Context, recording *engine.Recording, _ int
 		}
 	}
 	m := &image{
-		program: program, beginnings: findBeginnings(recording.Requests, e.Lasting),
+		program: program, beginnings: findBeginnings(recording, e.Lasting),
 		state: engine.State{At: recording.Start(), Offset: recording.ClockOffset(), HasKeys: true},
 	}
 	if m.jail, err = jail.New(ctx, jail.Installation(filepath.Dir(program))); err != nil {

@@ -28,7 +28,10 @@ type catalog struct {
 	unlogged  []string            // tables
 	uses      map[string][]string // the words that define each view, function or policy
 	fires     map[string][]string // what else a write to each table involves: triggers, rules and foreign keys
+	triggers  map[string][]string // the functions among those, and the rules
+	volatile  map[string]bool     // the functions, not written in SQL, that the server says may answer otherwise at each call
 	texts     map[string][]string // the tables and views of each column that sorts by the server's locale
+	unique    map[string][]string // the tables of each column that is unique by itself
 	collating []string            // the views and functions that sort or compare those
 	// The database with the most tables, and their owner.
 	database, owner string
@@ -50,14 +53,17 @@ const (
 		union all select 'uses', lower(proname), coalesce(nullif(prosrc, ''), pg_get_functiondef(oid)) from pg_proc where oid >= 16384 and prokind in ('f', 'p')
 		union all select 'uses', lower(tablename), concat(qual, ' ', with_check) from pg_policies
 		union all select 'uses', lower(relname), inhrelid::regclass::text from pg_inherits join pg_class on oid = inhparent and relkind = 'r'
-		union all select 'fires', lower(relname), tgfoid::regproc::text from pg_trigger join pg_class c on c.oid = tgrelid and not tgisinternal
+		union all select 'triggers', lower(relname), tgfoid::regproc::text from pg_trigger join pg_class c on c.oid = tgrelid and not tgisinternal
 		union all select 'fires', lower(relname), tgconstrrelid::regclass::text from pg_trigger join pg_class c on c.oid = tgrelid and tgconstrrelid <> 0
 		union all select 'fires', lower(relname), pg_get_expr(adbin, adrelid) from pg_attrdef join pg_class c on c.oid = adrelid
-		union all select 'fires', lower(tablename), definition from pg_rules where schemaname <> 'pg_catalog'`
+		union all select 'triggers', lower(tablename), definition from pg_rules where schemaname <> 'pg_catalog'`
+	listVolatile = `select lower(proname) from pg_proc join pg_language l on l.oid = prolang
+		where provolatile = 'v' and lanname in ('internal', 'c') and prorettype::regtype::text !~ 'trigger|handler|internal'`
 )
 
 func readCatalog(s *server) (*catalog, error) {
 	c := &catalog{tables: map[string]string{}, files: map[string]string{}, uses: map[string][]string{}, fires: map[string][]string{}, texts: map[string][]string{}, times: map[string][]string{}}
+	c.triggers, c.unique, c.volatile = map[string][]string{}, map[string][]string{}, map[string]bool{}
 	databases, err := s.query("template1", listDatabases)
 	if err != nil {
 		return nil, err
@@ -81,7 +87,7 @@ func readCatalog(s *server) (*catalog, error) {
 				c.unlogged = append(c.unlogged, t[1])
 			}
 		}
-		for list, tables := range map[string]map[string][]string{listTextColumns: c.texts, listTimeColumns: c.times} {
+		for list, tables := range map[string]map[string][]string{listTextColumns: c.texts, listTimeColumns: c.times, listUniqueColumns: c.unique} {
 			columns, err := s.query(database[0], list)
 			if err != nil {
 				return nil, err
@@ -90,14 +96,24 @@ func readCatalog(s *server) (*catalog, error) {
 				tables[column[0]] = append(tables[column[0]], column[1])
 			}
 		}
+		volatile, err := s.query(database[0], listVolatile)
+		if err != nil {
+			return nil, err
+		}
+		for _, function := range volatile {
+			c.volatile[function[0]] = true
+		}
 		definitions, err := s.query(database[0], listDefinitions)
 		if err != nil {
 			return nil, err
 		}
 		for _, d := range definitions {
-			list := map[string]map[string][]string{"uses": c.uses, "fires": c.fires}[d[0]]
+			list := map[string]map[string][]string{"uses": c.uses, "fires": c.fires, "triggers": c.fires}[d[0]]
 			words := slices.Concat(stores.Words(d[2])...)
 			list[d[1]] = union(list[d[1]], words)
+			if d[0] == "triggers" {
+				c.triggers[d[1]] = union(c.triggers[d[1]], words)
+			}
 			if c.collates(words, true) {
 				c.collating = append(c.collating, d[1])
 			}
@@ -129,7 +145,9 @@ type effect struct {
 	calls       bool // some function
 	racy        bool // see engine.Meaning
 	sleeps      bool
-	sessionLock int // 1 if it takes an advisory lock that outlasts its transaction, and -1 if it frees one
+	byChance    bool // chance or the server's own state may decide it
+	storesPick  bool // it may store such a value, or a random id, other than by a default
+	sessionLock int  // 1 if it takes an advisory lock that outlasts its transaction, and -1 if it frees one
 }
 
 var (
@@ -195,6 +213,8 @@ func (c *catalog) effectOf(words []string) *effect {
 		fired = nil
 		visit(next)
 	}
+	e.byChance = c.involves(words, e.writes, c.isByChance)
+	e.storesPick = e.writes && c.involvesBy(words, c.triggers, func(words []string) bool { return slices.ContainsFunc(words, c.isUnfollowed) })
 	e.racy = e.writes && seen["select"] && seen["from"] && !seen["for"] && !seen["lock"]
 	if len(e.subjects) == 0 && (readsClock || e.sleeps) {
 		e.subjects = []string{theClock}
@@ -218,6 +238,14 @@ func (c *catalog) sequenceIn(call []string) []string {
 // involves reports whether a test holds of a statement's words, or of those of a view, a function or a trigger that it may run.
 // The defaults of columns do not count, since their values show only where a statement names them.
 func (c *catalog) involves(words []string, writes bool, test func(words []string) bool) bool {
+	if !writes {
+		return c.involvesBy(words, nil, test)
+	}
+	return c.involvesBy(words, c.fires, test)
+}
+
+// involvesBy is involves, given what the statement sets off on each table.
+func (c *catalog) involvesBy(words []string, fired map[string][]string, test func(words []string) bool) bool {
 	seen := map[string]bool{}
 	var visit func(words []string) bool
 	visitUses := func(word string) bool {
@@ -227,7 +255,7 @@ func (c *catalog) involves(words []string, writes bool, test func(words []string
 	}
 	visit = func(words []string) bool {
 		return test(words) || slices.ContainsFunc(words, func(word string) bool {
-			return visitUses(word) || writes && slices.ContainsFunc(c.fires[word], visitUses)
+			return visitUses(word) || slices.ContainsFunc(fired[word], visitUses)
 		})
 	}
 	return visit(words)

@@ -67,10 +67,10 @@ func (l loaded) Lacks(r *engine.Request) string {
 	}
 	for _, table := range r.Subjects {
 		part := l.partial[table]
-		if part == nil || slices.Contains(part.Statements, checksum(r.Statement)) || isPlainInsert(words) || !l.catalog.isUsedBy(r, table) {
+		if part == nil || slices.Contains(part.Statements, checksum(r.Statement)) || !l.catalog.isUsedBy(r, table) {
 			continue
 		}
-		if !intersects(comparedIn(words), part.Columns) || !intersects(valuesOf(r), part.Values) {
+		if !l.catalog.looksUpKept(r, table, part) {
 			return "it may need rows of " + table + " that the incident did not touch, and that were not kept"
 		}
 	}

@@ -23,6 +23,8 @@ const (
 type detail struct {
 	mayWrite       bool // until the catalog is read, any function may
 	sleeps         bool
+	byChance       bool // see effect
+	storesPick     bool // likewise
 	sessionLock    int  // see effect
 	unnamedUnknown bool // it binds the unnamed statement, which was parsed just before the checkpoint
 	statements     int
@@ -78,7 +80,7 @@ func (m *image) decodeRecording() {
 		for _, r := range c.Requests {
 			d.decode(r)
 			r.Late = r.Late && (r.Ends || errorIn(r.Answer) == nil)
-			r.Random = slices.Contains(detailOf(r).words, "random") || slices.Contains(detailOf(r).words, "insert") && randomUUID.Match(r.Answer)
+			r.Random = r.Random || slices.Contains(detailOf(r).words, "insert") && randomUUID.Match(r.Answer)
 			if e := errorIn(r.Answer); e != nil {
 				r.Interrupted = e.Code == queryCanceled
 			}
@@ -243,6 +245,8 @@ func (d *decoder) execute(r *engine.Request, parse *pgproto3.Parse, bind *pgprot
 			}
 			detail.mayWrite, detail.sleeps = detail.mayWrite || effect.writes || effect.calls && d.image.catalog.tables == nil, detail.sleeps || effect.sleeps
 			r.Racy, r.Excludes = r.Racy || effect.racy, r.Excludes || effect.excludes
+			detail.byChance, detail.storesPick = detail.byChance || effect.byChance, detail.storesPick || effect.storesPick
+			r.Random = detail.byChance
 			detail.sessionLock = cmp.Or(effect.sessionLock, detail.sessionLock)
 			r.Values = append(r.Values, literals(words)...)
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"reprise.dev/reprise/internal/rerun/scratch/engine"
+	"reprise.dev/reprise/internal/rerun/stores"
 )
 
 // An INSERT that returned a generated id must generate it again, since later requests name it. So its sequence is set just
@@ -26,7 +27,8 @@ type pin struct {
 type generator struct {
 	table, column, typeName, expression string
 	sequence                            string
-	random                              bool
+	random                              bool // it picks, and its values can be pinned
+	picks                               bool // chance or the server's own state decides its values
 	pinned                              bool // a recorded statement returned its value
 	shared                              bool // another column has the same sequence
 }
@@ -57,6 +59,7 @@ type pinner struct {
 func (m *image) pinGeneratedValues(s *server) error {
 	p := &pinner{s, map[columnID]*generator{}, map[[2]string][]*generator{}, map[string][]string{}}
 	byDatabase := map[string][]*generator{}
+	var others []*generator // that pick, and cannot be pinned
 	for _, database := range m.catalog.databases {
 		rows, err := s.query(database, listGenerators)
 		if err != nil {
@@ -68,7 +71,12 @@ func (m *image) pinGeneratedValues(s *server) error {
 			if isText && (strings.Contains(g.expression, "random") || strings.Contains(g.expression, "uuid")) {
 				g.random, g.sequence = true, fmt.Sprint("reprise.next_", i)
 			}
-			if g.random || g.sequence != "" && strings.Contains(g.typeName, "int") {
+			g.picks = g.random || m.catalog.involves(slices.Concat(stores.Words(g.expression)...), false, func(words []string) bool {
+				return slices.ContainsFunc(words, m.catalog.isUnfollowed)
+			})
+			if g.picks && !g.random {
+				others = append(others, g)
+			} else if g.random || g.sequence != "" && strings.Contains(g.typeName, "int") {
 				p.generators[columnID{database, row[0], row[1]}], byDatabase[database] = g, append(byDatabase[database], g)
 			}
 		}
@@ -82,6 +90,9 @@ func (m *image) pinGeneratedValues(s *server) error {
 		if err := p.prepare(database, generators); err != nil {
 			return fmt.Errorf("preparing the sequences and defaults: %w", err)
 		}
+	}
+	for _, g := range others {
+		p.noteUnreturned(g)
 	}
 	return p.rewindCalled()
 }
@@ -176,8 +187,8 @@ func (p *pinner) prepare(database string, generators []*generator) error {
 	}
 	for _, g := range generators {
 		g.shared = slices.ContainsFunc(generators, func(other *generator) bool { return other != g && other.sequence == g.sequence })
-		if g.random && slices.ContainsFunc(p.draws(g), func(d draw) bool { return d.first == 0 }) {
-			p.markRandom(g)
+		if g.random {
+			p.noteUnreturned(g)
 		}
 		if g.random && g.pinned {
 			fmt.Fprintf(&sql, "create sequence %s start %s; select nextval('%[1]s');", g.sequence, unpinned)
@@ -190,6 +201,27 @@ func (p *pinner) prepare(database string, generators []*generator) error {
 	}
 	_, err := p.server.query(database, sql.String())
 	return err
+}
+
+// noteUnreturned notes a generator that picks, if the recording may insert a row whose value it does not return.
+func (p *pinner) noteUnreturned(g *generator) {
+	c, table := p.server.catalog, g.subject()
+	insertsIndirectly := func(r *engine.Request) bool { // by a function, a trigger or COPY
+		if r.Restored || r.Ends || !slices.Contains(r.Changes, table) {
+			return false
+		}
+		words := wordsIn(r)
+		if into := target(detailOf(r)); into != nil && into[0] == table && detailOf(r).statements == 1 {
+			return false
+		}
+		return c.involvesBy(words, c.triggers, func(words []string) bool {
+			return slices.Contains(words, table) && intersects(words, []string{"insert", "copy", "merge"})
+		})
+	}
+	if slices.ContainsFunc(p.draws(g), func(d draw) bool { return d.first == 0 }) || slices.ContainsFunc(p.server.recording.Requests, insertsIndirectly) {
+		p.markRandom(g)
+		p.server.unreturned = append(p.server.unreturned, g)
+	}
 }
 
 func quoteText(text string) string {

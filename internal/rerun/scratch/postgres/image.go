@@ -23,9 +23,11 @@ type image struct {
 	catalog    *catalog
 	doubts     map[string]datedDoubt // by subject
 	estimates  []estimate
-	largeFiles []string // from the data folder
-	lacksLog   bool     // the WAL archive ends before the recording does
-	lacksZone  bool     // neither the backup nor the recording gives the server's time zone
+	unreturned []*generator      // those that gave a recorded row a random value, which the copy lacks
+	rights     map[login]*rights // of a dump's clients, where they are not all known
+	largeFiles []string          // from the data folder
+	lacksLog   bool              // the WAL archive ends before the recording does
+	lacksZone  bool              // neither the backup nor the recording gives the server's time zone
 
 	committedAt map[*engine.Request]int64 // what findCommits found before the catalog was read, by each transaction's last request
 }
@@ -97,7 +99,7 @@ func (m *image) restore(ctx context.Context, e *Engine, latest int64) (err error
 		m.noteLogged()
 	} else {
 		m.findSkew()
-		if err := m.doubtRowSecurity(s); err != nil {
+		if err := errors.Join(m.doubtRowSecurity(s), m.findRights(s)); err != nil {
 			return err
 		}
 	}
@@ -107,7 +109,9 @@ func (m *image) restore(ctx context.Context, e *Engine, latest int64) (err error
 	m.findStoreClocks(all)
 	m.findOlderLocks()
 	m.findPool(all)
-	return errors.Join(m.findLargeFiles(s), m.pinGeneratedValues(s), s.stop(syscall.SIGINT))
+	err = errors.Join(m.findLargeFiles(s), m.pinGeneratedValues(s), s.stop(syscall.SIGINT))
+	m.doubtStoredPicks()
+	return err
 }
 
 func (m *image) State() *engine.State { return &m.state }

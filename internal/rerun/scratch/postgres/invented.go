@@ -32,23 +32,71 @@ func (m *image) DoubtAnswer(r *engine.Request, answer []byte) *engine.Doubt {
 			}
 		}
 	}
-	return cmp.Or(m.doubtChance(r), m.doubtLocale(r, answer), m.doubtZone(r))
+	return cmp.Or(m.doubtChance(r, answer), m.doubtLocale(r, answer), m.doubtZone(r), m.doubtPick(r, answer), m.doubtRights(r))
 }
 
-var chanceWord = regexp.MustCompile(`^(random\w*|tablesample|pg_stat\w*|pg_locks|pg_backend_pid|(txid|pg)_current\w*)$`)
+var (
+	// followed matches the volatile functions that a copy does as the real server would: those of sequences, locks, the clock and the session.
+	followed = regexp.MustCompile(`^((next|set|curr|last)val|clock_timestamp|timeofday|pg_sleep\w*|pg_\w*advisory\w*|set_config|pg_notify)$`)
+	// ownState matches what tells of the server itself, though it is not volatile.
+	ownState = regexp.MustCompile(`^(random\w*|tablesample|xmin|pg_stat\w*|pg_locks|pg_backend_pid|(txid|pg)_current\w*|inet_(client|server)_\w+|pg_(postmaster_start|conf_load)_time)$`)
+	makesID  = regexp.MustCompile(`^(gen_random|uuid_generate|uuidv)`)
+)
 
-// doubtChance doubts the answer to a statement that chance decides, or the server's own state. A new row's random id decides nothing.
-func (m *image) doubtChance(r *engine.Request) *engine.Doubt {
-	byChance := func(words []string) bool {
-		sorts := slices.Index(words, "order")
-		return slices.ContainsFunc(words, chanceWord.MatchString) || sorts >= 0 && slices.ContainsFunc(words[sorts:], func(word string) bool {
-			return strings.HasPrefix(word, "gen_random") || strings.HasPrefix(word, "uuid_generate")
+// isUnfollowed reports whether a word of SQL gives something that a copy cannot give as the real server would.
+func (c *catalog) isUnfollowed(word string) bool {
+	return c.volatile[word] && !followed.MatchString(word) || ownState.MatchString(word)
+}
+
+// isByChance reports whether such a word may decide a statement. A new row's random id decides nothing, unless it is sorted by.
+func (c *catalog) isByChance(words []string) bool {
+	isSorting := false
+	return slices.ContainsFunc(words, func(word string) bool {
+		isSorting = isSorting || word == "order"
+		return c.isUnfollowed(word) && (isSorting || !makesID.MatchString(word))
+	})
+}
+
+// doubtChance doubts the answer to a statement that chance decides, or the server's own state, or that may show or test a random default
+// which the real server gave a recorded row, and no INSERT returned.
+func (m *image) doubtChance(r *engine.Request, answer []byte) *engine.Doubt {
+	if detailOf(r).byChance {
+		return &engine.Doubt{Why: "it depends on chance, or on the server's own state", Remedy: engine.ApplyLive}
+	}
+	for _, g := range m.unreturned {
+		if g.mayBeReadBy(r, answer, m.catalog) {
+			return &engine.Doubt{Why: fmt.Sprintf("it may show or test a %s of %s that the store picked at random, and that no INSERT returned", g.column, g.table), Remedy: engine.ApplyLive}
+		}
+	}
+	return nil
+}
+
+// mayBeReadBy reports whether a request may depend on the column's values in rows other than those that it inserts.
+func (g *generator) mayBeReadBy(r *engine.Request, answer []byte, c *catalog) bool {
+	words, column := wordsIn(r), strings.ToLower(g.column)
+	switch {
+	case !slices.Contains(r.Subjects, g.subject()), r.Ends && detailOf(r).statements == 1, !c.isUsedBy(r, g.subject()):
+		return false
+	case len(words) > 0 && isPlainInsert(words) && !slices.Contains(words, "conflict"):
+		return false
+	}
+	namesColumn := func(words []string) bool { return slices.Contains(words, column) }
+	return c.involvesBy(words, c.triggers, namesColumn) || (len(rowsIn(answer)) > 0 || len(r.Changes) > 0) && g.mayBeShownBy(r)
+}
+
+// doubtStoredPicks doubts the tables in which a recorded statement may have left what the copy picks otherwise.
+func (m *image) doubtStoredPicks() {
+	for _, r := range m.recording.Requests {
+		if r.Restored {
+			continue
+		}
+		copiesDefault := len(r.Changes) > 1 && slices.ContainsFunc(m.unreturned, func(g *generator) bool {
+			return g.isSelectedBy(wordsIn(r)) && g.mayBeReadBy(r, r.Answer, m.catalog)
 		})
+		if detailOf(r).storesPick || copiesDefault {
+			m.doubt(r.Changes, r.Sent, &engine.Doubt{Why: r.Text + " may have stored there what the store picked at random", Remedy: engine.ApplyLive, Constant: true})
+		}
 	}
-	if !m.catalog.involves(wordsIn(r), len(r.Changes) > 0, byChance) {
-		return nil
-	}
-	return &engine.Doubt{Why: "it depends on chance, or on the server's own state", Remedy: engine.ApplyLive}
 }
 
 // isCopiedBy reports whether a request may store the ids in another table, by a query or a trigger.

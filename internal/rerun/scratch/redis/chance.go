@@ -13,7 +13,7 @@ import (
 var (
 	random  = []string{"spop", "srandmember", "hrandfield", "zrandmember", "randomkey"}
 	hashed  = []string{"smembers", "sinter", "sunion", "sdiff", "keys", "scan", "sscan"}
-	private = []string{"info", "config", "object", "memory", "debug", "lastsave", "slowlog"}
+	private = []string{"info", "config", "object", "memory", "debug", "lastsave", "slowlog", "pubsub", "role"}
 	chancy  = slices.Concat(random, hashed, private)
 )
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -31,6 +32,12 @@ func (e *Engine) Load(ctx context.Context, c engine.Contents, recording *engine.
 		m.Close()
 		return nil, err
 	}
+	if c.HadNoBackup {
+		m.known = map[string]bool{}
+		for _, subject := range c.Known {
+			m.known[subject] = true
+		}
+	}
 	return loaded{m, c}, nil
 }
 
@@ -44,6 +51,8 @@ func (l loaded) Lacks(r *engine.Request) string {
 			return "only the keys that the incident touched were kept"
 		case isOmitted, c.OmitsMore && subject != everyKey && !slices.Contains(c.Held, subject) && !slices.ContainsFunc(c.Partial[everyKey].Values, isPartOf(subject)):
 			return "the incident did not touch " + subject + ", so that was not kept"
+		case c.HadNoBackup && !l.known[subject] && subject != engine.TheClock:
+			return "the incident was kept with no snapshot, and its recording does not show the value of " + subject
 		}
 	}
 	return ""
@@ -59,6 +68,9 @@ var databaseLine = regexp.MustCompile(`(?m)^db(\d+):`)
 
 // Export is for engine.Exporter.
 func (s *server) Export(reach *engine.Reach) (c engine.Contents, err error) {
+	if c.HadNoBackup = s.known != nil; c.HadNoBackup {
+		c.Known = s.knownKeys()
+	}
 	if reach != nil {
 		if err := s.cut(reach, &c); err != nil {
 			return c, fmt.Errorf("choosing the keys to keep: %w", err)
@@ -71,6 +83,16 @@ func (s *server) Export(reach *engine.Reach) (c engine.Contents, err error) {
 	return c, err
 }
 
+// knownKeys returns the subjects whose first value the recording shows, or that have been set whole, for a copy with no snapshot.
+func (s *server) knownKeys() []string {
+	known := maps.Clone(s.defined)
+	for subject, isShown := range s.known {
+		known[subject] = known[subject] || isShown && s.undeclared == ""
+	}
+	maps.DeleteFunc(known, func(subject string, isKnown bool) bool { return !isKnown || strings.HasPrefix(subject, existenceOf) })
+	return slices.Sorted(maps.Keys(known))
+}
+
 // cut deletes the keys that a story does not reach, and notes what is left.
 func (s *server) cut(reach *engine.Reach, c *engine.Contents) error {
 	const mostOmitted = 100_000
@@ -80,6 +102,7 @@ func (s *server) cut(reach *engine.Reach, c *engine.Contents) error {
 			touched[subject] = subject != everyKey
 		}
 	}
+	c.Known = slices.DeleteFunc(c.Known, func(subject string) bool { return !touched[subject] && !strings.Contains(subject, reach.About) })
 	spaces, err := s.admin.call("info", "keyspace")
 	if err != nil {
 		return err

@@ -117,7 +117,7 @@ func (d *decoder) decode(r *engine.Request) {
 	case name == "del", name == "unlink", name == "getdel", name == "getset":
 		r.Defines = r.Subjects
 	}
-	if isScript(name) && len(command.keys) > 0 && !d.image.declaresKeys(args) {
+	if isScript(name) && len(command.keys) > 0 && !d.image.declaresKeys(args) || strings.HasPrefix(name, "sort") && hasOption(args[1:], "by", "get") {
 		r.Subjects = append(r.Subjects, everyKey)
 	}
 	d.addExistence(r)
@@ -125,7 +125,8 @@ func (d *decoder) decode(r *engine.Request) {
 		r.Asks = r.Bytes
 	}
 	r.Timed, r.Lifetimes = d.image.calls(args, timed), d.image.lifetimes(args, r.ClientClock)
-	detail.picks = d.image.picks(args)
+	// The copy's clock is the rerun's, and what a client asks about its own connection decides nothing.
+	detail.picks = d.image.picks(args) || command.varies && !r.Timed && !slices.Contains(aboutServer, name)
 	r.Random = detail.picks && unordered[name] == 0 || r.Timed
 	r.Fixed = slices.Contains(aboutServer, name)
 	r.Values, r.Repeatable = command.keys, !command.writes && !command.blocks && len(r.Subjects) > 0 && name != "watch"
@@ -175,10 +176,11 @@ func isScript(name string) bool { return strings.HasPrefix(name, "eval") }
 type description struct {
 	keys           []string
 	writes, blocks bool
+	varies         bool // the same data may give another answer
 }
 
-// oneKey is added to the flags of a command whose only key is its first argument.
-const oneKey = "one key"
+// oneKey is added to the flags of a command whose only key is its first argument, and container to those of one that has subcommands.
+const oneKey, container = "one key", "container"
 
 func hasOneKey(info []value, flags []string) bool {
 	const firstKey, lastKey = 3, 4
@@ -186,34 +188,56 @@ func hasOneKey(info []value, flags []string) bool {
 	return isAboutData && !slices.Contains(flags, "movablekeys") && len(info) > lastKey && string(info[firstKey].Text) == "1" && string(info[lastKey].Text) == "1"
 }
 
+// flagsOf returns the flags and the tips that the server gives a command. Those of one like XGROUP are its subcommand's. The caller holds m.mu.
+func (m *image) flagsOf(name string, rest []string) ([]string, error) {
+	const flagsAt, tipsAt, subcommandsAt = 2, 7, 9
+	flags, known := m.flags[name]
+	if !known {
+		answer, err := m.reference.admin.call("command", "info", name)
+		if err != nil {
+			return nil, err
+		}
+		if len(answer.Items) == 1 && len(answer.Items[0].Items) > flagsAt {
+			info := answer.Items[0].Items
+			if flags = texts(info[flagsAt]); hasOneKey(info, flags) {
+				flags = append(flags, oneKey)
+			}
+			if len(info) > subcommandsAt { // from Redis 7 on
+				if flags = append(flags, texts(info[tipsAt])...); len(info[subcommandsAt].Items) > 0 {
+					flags = append(flags, container)
+				}
+			}
+		}
+		m.flags[name] = flags
+	}
+	if slices.Contains(flags, container) && len(rest) > 0 {
+		return m.flagsOf(name+"|"+strings.ToLower(rest[0]), nil)
+	}
+	return flags, nil
+}
+
 // describe asks the image's own server, so that every command of the installed release is understood.
 func (m *image) describe(args []string) (description, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	flags, known := m.flags[args[0]]
-	if !known {
-		info, err := m.reference.admin.call("command", "info", args[0])
-		if err != nil {
-			return description{}, err
-		}
-		if len(info.Items) == 1 && len(info.Items[0].Items) > 2 {
-			flags = texts(info.Items[0].Items[2])
-			if hasOneKey(info.Items[0].Items, flags) {
-				flags = append(flags, oneKey)
-			}
-		}
-		m.flags[args[0]] = flags
+	flags, err := m.flagsOf(args[0], args[1:])
+	if err != nil {
+		return description{}, err
+	}
+	d := description{
+		writes: slices.Contains(flags, "write") || isScript(args[0]), blocks: slices.Contains(flags, "blocking"),
+		varies: slices.Contains(flags, "nondeterministic_output") || slices.Contains(flags, "random") || slices.Contains(flags, "admin"),
 	}
 	if slices.Contains(flags, oneKey) && len(args) > 1 { // which spares a round trip for nearly every request
-		return description{args[1:2:2], slices.Contains(flags, "write"), slices.Contains(flags, "blocking")}, nil
+		d.keys = args[1:2:2]
+		return d, nil
 	}
 	request := strings.Join(args, "\x00")
 	if known, ok := m.descriptions[request]; ok {
 		return known, nil
 	}
 	keys, err := m.reference.admin.call(append([]string{"command", "getkeys"}, args...)...) // the answer is an error if it has none
-	d := description{texts(keys), slices.Contains(flags, "write") || isScript(args[0]), slices.Contains(flags, "blocking")}
-	if err == nil {
+	if d.keys = texts(keys); err == nil {
 		m.descriptions[request] = d
 	}
 	return d, err

@@ -22,6 +22,26 @@ func (m *image) findMayExpire(absent map[string]bool) {
 		}
 	}
 	m.findVanishing()
+	m.findLingering()
+}
+
+// findLingering finds the keys that may have expired before their first use, since that does not show them to exist.
+func (m *image) findLingering() {
+	m.lingers = map[string]int64{}
+	for _, r := range m.recording.Requests {
+		for _, o := range outcomes(r) {
+			for i, key := range o.keys {
+				subject := subjectOf(o.database, key)
+				if _, isUsed := m.lingers[subject]; isUsed {
+					continue
+				}
+				m.lingers[subject] = 0
+				if !o.showsKey(i) && !m.lasting.Has(key) {
+					m.lingers[subject] = r.Sent - grace
+				}
+			}
+		}
+	}
 }
 
 // checkLasting looks for a plain command that contradicts the declaration. A script or a transaction may give its time to live to another key.

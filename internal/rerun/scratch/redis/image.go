@@ -35,6 +35,7 @@ type image struct {
 	mayExpire  map[string]int64  // with no snapshot, those that may have an unknown time to live, and until when the recording covers each
 	lasting    engine.Lasting
 	vanishes   map[string][][2]int64 // the spans before that in which each may have expired
+	lingers    map[string]int64      // until when each may have held a value that its first use does not show, or 0
 	counters   map[string]bool       // with no snapshot, those that were 0 or did not exist; see existenceOf
 	picked     map[string]string     // by subject, a recorded script or transaction that wrote it after a random pick
 
@@ -225,6 +226,9 @@ func (m *image) Doubt(subject string, at int64) *engine.Doubt {
 			why += ", and its first value is not known"
 		}
 		return &engine.Doubt{Why: why, Remedy: remedy, Initial: true}
+	}
+	if at < m.lingers[subject] {
+		return &engine.Doubt{Why: subject + " may not have expired yet, since its first recorded use is later and does not show that it exists", Remedy: remedy + ", or " + engine.DeclareLasting, Initial: true}
 	}
 	if counter, ok := strings.CutPrefix(subject, existenceOf); ok {
 		return &engine.Doubt{Why: "the recording does not show whether " + counter + " was 0 or did not exist", Remedy: remedy, Constant: true, Initial: true}

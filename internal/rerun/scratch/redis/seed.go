@@ -38,7 +38,7 @@ func (m *image) seedFromFirstReads() (commands [][]string) {
 		for _, o := range outcomes(r) {
 			for i, key := range o.keys {
 				subject := subjectOf(o.database, key)
-				if settled[subject] || r.Follows != nil || isServedLater(r, subject, m.recording.Requests[at+1:]) {
+				if settled[subject] || r.Follows != nil || m.recording.MayMissWrite(r) || isServedLater(r, subject, m.recording.Requests[at+1:]) {
 					continue
 				}
 				seed, shown := firstValue(o.args, i, o.answer)

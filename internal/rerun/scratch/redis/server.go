@@ -27,7 +27,8 @@ type server struct {
 	clock       *jail.Clock
 	admin       *client
 	clients     []*client
-	writes      map[string]int // by subject
+	writes      map[string]int  // by subject
+	defined     map[string]bool // the subjects that have been set whole
 	usage       usage
 	tallies     map[string]*tally // by subject; see counts.go
 }
@@ -35,7 +36,7 @@ type server struct {
 // start runs a server in a folder, and waits until it has loaded the snapshot there.
 func (m *image) start(ctx context.Context, dir string) (s *server, err error) {
 	sockets := path.Dir(dir) + "/sockets"
-	s = &server{image: m, ctx: ctx, dir: dir, socket: sockets + "/redis", writes: map[string]int{}, tallies: map[string]*tally{}, usage: usage{sizes: map[string]int64{}, database: "0"}}
+	s = &server{image: m, ctx: ctx, dir: dir, socket: sockets + "/redis", writes: map[string]int{}, defined: map[string]bool{}, tallies: map[string]*tally{}, usage: usage{sizes: map[string]int64{}, database: "0"}}
 	if s.clock, err = m.jail.NewClock(dir); err != nil {
 		return nil, err
 	}
@@ -185,6 +186,9 @@ func (s *session) Send(r *engine.Request, _ engine.Likeness) (engine.Answer, err
 	}
 	for _, subject := range r.Changes {
 		s.server.writes[subject]++
+	}
+	for _, subject := range r.Defines {
+		s.server.defined[subject] = true
 	}
 	s.keys, s.alarm, s.mayBlock = r.Subjects, 0, detailOf(r).blocks
 	if timeout := blockingTimeout(detailOf(r).args); timeout > 0 {

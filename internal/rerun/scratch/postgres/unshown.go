@@ -1,0 +1,178 @@
+package postgres
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"reprise.dev/reprise/internal/rerun/scratch/engine"
+)
+
+// A dump has a table's rows and its grants. It lacks where the rows lie, and so which of them a LIMIT meets first. It also lacks the
+// roles, so the copy makes each a superuser. This file doubts the answers that either may decide.
+
+// doubtPick doubts an answer that may be of some rows out of many, taken in the order in which they lie.
+func (m *image) doubtPick(r *engine.Request, answer []byte) *engine.Doubt {
+	d := detailOf(r)
+	if m.fromWAL || r.Ends && d.statements == 1 {
+		return nil
+	}
+	picksInside := func(words []string) bool { // those of a view or a function are in no order
+		return slices.IsSorted(words) && slices.Contains(words, "limit") && !slices.Contains(words, "order")
+	}
+	rows := len(rowsIn(answer))
+	if !m.catalog.picksRows(d.words, rows) && (d.statements == 1 || !m.catalog.picksRows(wordsIn(r), -1)) && !m.catalog.involves(d.words, len(r.Changes) > 0, picksInside) {
+		return nil
+	}
+	return &engine.Doubt{Why: "it takes some rows with no ORDER BY, and a dump does not give the order in which they lie", Remedy: "use a base backup"}
+}
+
+// picksRows reports whether a query among some words has a limit and no order. Rows is how many the whole returned, or -1.
+func (c *catalog) picksRows(words []string, rows int) bool {
+	for i, word := range words {
+		if word != "limit" && word != "offset" && (word != "fetch" || i == 0) {
+			continue
+		}
+		from, isSorted := queryBefore(words, i)
+		onlyExists := from > 1 && words[from-2] == "exists" || from+2 < len(words) && words[from+1] == "1" && words[from+2] == "from"
+		most, err := strconv.Atoi(words[min(i+1, len(words)-1)])
+		hasAll := from == 0 && words[0] == "select" && !slices.Contains(words, "offset") && (rows == 0 || err == nil && 0 < rows && rows < most)
+		if !isSorted && !onlyExists && !hasAll && !c.findsOneRow(words[from:i]) {
+			return true
+		}
+	}
+	return false
+}
+
+const listUniqueColumns = `select lower(attname), lower(relname) from pg_index join pg_class c on c.oid = indrelid
+	join pg_attribute on (attrelid, attnum) = (indrelid, indkey[0]) where indrelid >= 16384 and indisunique and indnkeyatts = 1 and indpred is null`
+
+// findsOneRow reports whether a query is of one table, and gives a value to one of its unique columns.
+func (c *catalog) findsOneRow(query []string) bool {
+	at := slices.Index(query, "from") + 1
+	if at == 0 || at == len(query) || intersects(query, []string{"or", "in"}) {
+		return false
+	}
+	condition, isAlone := conditionAfter(query[at+1:])
+	unique := slices.DeleteFunc(slices.Clone(condition), func(word string) bool { return !slices.Contains(c.unique[word], query[at]) })
+	return isAlone && fixes(condition, unique, func(word string) bool { return !sqlName.MatchString(word) })
+}
+
+// queryBefore returns where the query begins that has a word, and whether that has an ORDER BY before the word.
+func queryBefore(words []string, at int) (from int, isSorted bool) {
+	for depth := 0; at > 0; at-- {
+		switch word := words[at-1]; {
+		case word == ")":
+			depth++
+		case word == "(" && depth == 0:
+			return at, isSorted
+		case word == "(":
+			depth--
+		case word == "order" && depth == 0:
+			isSorted = true
+		}
+	}
+	return 0, isSorted
+}
+
+// A login is a user in a database.
+type login struct{ database, user string }
+
+func (m *image) loginOf(c *engine.Conn) login {
+	startup := m.startupOf(c)
+	if startup == nil {
+		startup = m.usualStartup(c)
+	}
+	return login{databaseOf(startup), startup["user"]}
+}
+
+// rights are what a dump and a recording show that a login may do.
+type rights struct {
+	granted    map[string][]string // by table, in lower case; a table that is not listed allows everything
+	statements map[string]bool     // those that the real server took from it
+}
+
+// listRights gives each table and view with its owner, whether it has any grant, and what is granted to a role that the copy made a superuser.
+const listRights = `select lower(relname), relowner::regrole, relacl is not null,
+		(select lower(string_agg(privilege_type, ' ')) from aclexplode(relacl) where grantee in (0, r.oid))
+	from pg_class c, pg_roles r where c.oid >= 16384 and relkind in ('r', 'p', 'v', 'm') and rolname = %s and rolsuper and not rolbypassrls and relowner <> r.oid`
+
+// findRights fills in those of each recorded login.
+func (m *image) findRights(s *server) error {
+	m.rights = map[login]*rights{}
+	named := map[login]map[string]bool{} // the words of the statements that the real server took
+	for _, c := range m.recording.Conns {
+		who := m.loginOf(c)
+		if m.rights[who] == nil {
+			m.rights[who], named[who] = &rights{map[string][]string{}, map[string]bool{}}, map[string]bool{}
+		}
+		for _, r := range c.Requests {
+			if r.IsAboutData() && !r.Unanswered && !m.rights[who].statements[r.Statement] && errorIn(r.Answer) == nil {
+				m.rights[who].statements[r.Statement] = true
+				for _, word := range detailOf(r).words {
+					named[who][word] = true
+				}
+			}
+		}
+	}
+	for who, has := range m.rights {
+		if !slices.Contains(m.catalog.databases, who.database) {
+			continue
+		}
+		tables, err := s.query(who.database, fmt.Sprintf(listRights, quoteText(who.user)))
+		if err != nil {
+			return err
+		}
+		// To use a table that has no grants takes its owner's rights. If the dump names no owner either, it was made without rights.
+		actsAs := map[string]bool{}
+		for _, t := range tables {
+			actsAs[t[1]] = actsAs[t[1]] || t[2] == "f" && named[who][t[0]]
+		}
+		for _, t := range tables {
+			if !actsAs[t[1]] && (t[2] == "t" || t[1] != superuser) {
+				has.granted[t[0]] = strings.Fields(t[3])
+			}
+		}
+	}
+	return nil
+}
+
+// doubtRights doubts the answer to a statement that may need a right which its role is not shown to have.
+func (m *image) doubtRights(r *engine.Request) *engine.Doubt {
+	if len(m.rights) == 0 || detailOf(r).parse == nil || r.Ends && detailOf(r).statements == 1 {
+		return nil
+	}
+	var lacking string
+	own := wordsIn(r)
+	for who, has := range m.rights {
+		if len(r.Conn.Requests) > 0 && who != m.loginOf(r.Conn) { // a rerun's own connection may be of any
+			continue
+		}
+		m.catalog.involvesBy(own, m.catalog.triggers, func(words []string) bool {
+			// The server checks a statement's rights whatever its rows, but those of a function or a trigger only as it runs.
+			if !has.statements[strings.TrimPrefix(r.Statement, "prepare "+detailOf(r).parse.Query+";")] || !slices.Equal(words, own) {
+				lacking = max(lacking, has.lacking(words))
+			}
+			return false
+		})
+	}
+	if lacking == "" {
+		return nil
+	}
+	return &engine.Doubt{Why: "it may need the right to " + lacking + ", which the dump does not show its role to have", Remedy: "use a base backup, or the output of pg_dumpall"}
+}
+
+// lacking names a right that some words may need and that is not granted, or returns "".
+func (has *rights) lacking(words []string) string {
+	for _, table := range words {
+		granted, isLimited := has.granted[table]
+		for _, verb := range []string{"select", "insert", "update", "delete", "truncate", "alter", "drop"} {
+			isNeeded := slices.Contains(words, verb) || verb == "select" && intersects(words, []string{"where", "returning"})
+			if isLimited && isNeeded && !slices.Contains(granted, verb) {
+				return verb + " on " + table
+			}
+		}
+	}
+	return ""
+}
