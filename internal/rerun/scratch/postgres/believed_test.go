@@ -38,18 +38,21 @@ func TestARandomValueThatNoInsertReturnedIsAGuess(t *testing.T) {
 		"insert into shown default values returning code", "8e0d2b1c-0000-4000-8000-000000000001", "insert into draws values (random()) returning 1", "1")
 	b.send("insert into codes (id) values (1)", engine.Likeness{})
 	b.expectDoubts(map[string]string{
-		"select code from codes":                     "no INSERT returned",
-		"select * from codes":                        "no INSERT returned",
-		"select c from listed":                       "no INSERT returned",
-		"select count(*) from lots where lot > 50":   "no INSERT returned",
-		"select code from notes":                     "no INSERT returned",
-		"select count(*) from draws where n > 0.5":   "picked at random",
-		"select id from codes":                       "",
-		"select * from codes where id = 2":           "",
-		"insert into codes (id) values (3)":          "",
-		"select code from shown where code is null":  "",
-		"update codes set id = 1 where id = 1":       "",
-		"select pg_try_advisory_xact_lock(1)": "",
+		"select code from codes":                   "no INSERT returned",
+		"select * from codes":                      "no INSERT returned",
+		"select c from listed":                     "no INSERT returned",
+		"select count(*) from lots where lot > 50": "no INSERT returned",
+		"select code from notes":                   "no INSERT returned",
+		"select count(*) from draws where n > 0.5": "picked at random",
+		"select id from codes where code > '8e0d2b1c-0000-4000-8000-000000000001'":            "no INSERT returned",
+		"select id from codes where (code, id) = ('8e0d2b1c-0000-4000-8000-000000000001', 1)": "",
+		"select count(*) from lots where lot = '50'":                                          "no INSERT returned",
+		"select id from codes":                      "",
+		"select * from codes where id = 2":          "",
+		"insert into codes (id) values (3)":         "",
+		"select code from shown where code is null": "",
+		"update codes set id = 1 where id = 1":      "",
+		"select pg_try_advisory_xact_lock(1)":       "",
 	})
 }
 

@@ -80,8 +80,51 @@ func (g *generator) mayBeReadBy(r *engine.Request, answer []byte, c *catalog) bo
 	case len(words) > 0 && isPlainInsert(words) && !slices.Contains(words, "conflict"):
 		return false
 	}
+	words = slices.Clone(detailOf(r).words)
+	if returning := slices.Index(words, "returning"); returning > 0 && words[0] == "insert" && !slices.Contains(words, "conflict") {
+		words = words[:returning]
+	}
+	for i, word := range words {
+		if word == column && g.isID() && isLookedUp(words, i) {
+			words[i] = ""
+		}
+	}
 	namesColumn := func(words []string) bool { return slices.Contains(words, column) }
-	return c.involvesBy(words, c.triggers, namesColumn) || (len(rowsIn(answer)) > 0 || len(r.Changes) > 0) && g.mayBeShownBy(r)
+	if c.involvesBy(words, c.triggers, namesColumn) {
+		return true
+	}
+	isUnseen := detailOf(r).statements > 1 || !slices.Contains(words, g.subject())
+	return (len(rowsIn(answer)) > 0 || len(r.Changes) > 0) && (hasWholeRows(words) || isUnseen && g.mayBeShownBy(r))
+}
+
+var idMaker = regexp.MustCompile(`uuid|md5|gen_random`)
+
+// isID reports whether the generator's values are too many to guess. A client that names one has then read it, and the rehearsal checks that read.
+func (g *generator) isID() bool { return g.random && idMaker.MatchString(g.expression) }
+
+// isLookedUp reports whether the column at some word is in a condition that gives it a parameter or a constant, alone or in a row.
+func isLookedUp(words []string, at int) bool {
+	rest := words[at+1:]
+	for len(rest) > 2 && rest[0] == "," {
+		rest = rest[2:]
+	}
+	if len(rest) > 0 && rest[0] == ")" {
+		rest = rest[1:]
+	}
+	if len(rest) > 2 && rest[1] == "(" {
+		rest = []string{rest[0], rest[2]}
+	}
+	return slices.Contains(words[:at], "where") && len(rest) > 1 && (rest[0] == "=" || rest[0] == "in") && strings.IndexAny(rest[1], "$'") == 0
+}
+
+// hasWholeRows reports whether some words may ask for those.
+func hasWholeRows(words []string) bool {
+	for i, word := range words {
+		if word == "*" && i > 0 && words[i-1] != "(" || strings.Contains(word, "json") {
+			return true
+		}
+	}
+	return false
 }
 
 // doubtStoredPicks doubts the tables in which a recorded statement may have left what the copy picks otherwise.

@@ -86,14 +86,10 @@ var timeWord = regexp.MustCompile(`^(date|time|timetz|timestamp|timestamptz|now|
 
 // hasTime reports whether some words name a column, a type or a function of time, or ask for whole rows that have such a column.
 func (c *catalog) hasTime(words []string) bool {
-	wholeRows := false
-	for i, word := range words {
-		if timeWord.MatchString(word) || intersects(c.times[word], words) {
-			return true
-		}
-		wholeRows = wholeRows || word == "*" && i > 0 && words[i-1] != "(" || strings.Contains(word, "json")
+	if slices.ContainsFunc(words, func(word string) bool { return timeWord.MatchString(word) || intersects(c.times[word], words) }) {
+		return true
 	}
-	return wholeRows && slices.ContainsFunc(slices.Collect(maps.Values(c.times)), func(tables []string) bool { return intersects(tables, words) })
+	return hasWholeRows(words) && slices.ContainsFunc(slices.Collect(maps.Values(c.times)), func(tables []string) bool { return intersects(tables, words) })
 }
 
 func setsTimeZone(startup map[string]string) bool {
