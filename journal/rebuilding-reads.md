@@ -29,6 +29,6 @@ The same fallback serves for all that is rare. A sender that diverges, a read th
 | SH1, 60 processes: at once on one worker; MB | 60; 550 | 4; 209 |
 | SH2, 90 processes: times the recorded events dealt; at once; CPU | 17; 1,317; 324 s | 2.1; 90; 33 s |
 
-**The ten seconds.** SH1 takes 10 s more than its control. Its window ends before the host is lost, so the plan does not show the loss, and the first round waits out `patientTimeout` on the frozen host. Once a segment is known to be lost, its host is not asked again.
+**The ten seconds.** SH1 takes 10 s more than its control. Its window ends before the host is lost, so the plan does not show the loss, and the first round waits out `patientTimeout` on the frozen host. Once all of a segment's reads are rebuilt, its host is not asked again. At first no host that was taken for lost was asked again, but a cluster that is only cut off at the window's end looks lost too, and all its processes would then have run at once.
 
 **Not done.** An epoch that no cache has still needs one machine with the fleet's memory, and its frames are not stored. Whoever deals holds the rebuilt bytes, so a round of a replay rebuilds at most 30 million events. None of this has run at full size.

@@ -197,8 +197,8 @@ func (d *dealing) openLogs(epochs [][]goal) (l *logs, flush func() error, err er
 	return l, flush, err
 }
 
-// lostHosts returns those whose logs stop short, and never go on. Their caches have probably gone with them, and to ask
-// one that does not answer takes seconds.
+// lostHosts returns those whose logs stop short, and never go on. Their caches have probably gone with them, and to find
+// that out in a first round takes seconds.
 func lostHosts(plan *window.Manifest) map[hostid.ID]bool {
 	vanished, heard := map[hostid.ID]int64{}, map[hostid.ID]int64{}
 	for _, p := range plan.Processes {

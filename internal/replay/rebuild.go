@@ -195,12 +195,17 @@ func (g *gathering) join(units [][]*window.Segment, readers []reader) (groups []
 	for _, x := range readers {
 		group := bySet[sets.leader(x.Segment)]
 		add(group, x.Segment)
-		group.Supply.Covers[x.ID()], group.Supply.Reads[x.ID()] = x.cover, g.readsOf(x.ID())
+		cover := x.cover
+		if cover == window.CoversAll {
+			cover = window.CoversAlone
+		}
 		for _, sender := range x.senders {
 			if g.supplied[route{x.ID(), sender.ID()}] < x.cover {
 				add(group, sender)
+				cover = x.cover // if its host has the frames after all, the two need not run at once
 			}
 		}
+		group.Supply.Covers[x.ID()], group.Supply.Reads[x.ID()] = cover, g.readsOf(x.ID())
 	}
 	return groups
 }

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"reprise.dev/reprise/internal/format"
@@ -51,7 +52,7 @@ func TestATaskHasOnlyTheSendersThatLackFrames(t *testing.T) {
 		for _, g := range groups {
 			dealt, joined = dealt+len(g.Units), joined+len(g.Run)-1
 			for _, s := range g.Run {
-				if runs[s]++; !lost[s] || runs[s] > 1 || g.Supply.Covers[s.ID()] != window.CoversAll {
+				if runs[s]++; !lost[s] || runs[s] > 1 || g.Supply.Covers[s.ID()] < window.CoversAll {
 					t.Fatalf("seed %d: %v has its frames, runs twice or is not covered", seed, s.ID())
 				}
 				for _, sender := range sendersOf(s, window.CoversAll) {
@@ -108,5 +109,21 @@ func TestASendersDivergenceIsReportedThoughOnlyItsBytesWereWanted(t *testing.T) 
 	_, err := d.batches(t.Context(), 1)
 	if must(t, err); len(d.suspected) == 0 {
 		t.Error("no divergence was noted")
+	}
+}
+
+func TestHostsThatWereWronglyTakenForLostAreStillAskedBeforeTheyRunTogether(t *testing.T) {
+	w := replaytest.Relay(t).Window
+	f := newFakeFleet(t, w, w)
+	_, plan := f.ordered(t, w.From, w.To)
+	var asked atomic.Bool
+	f.lost = func(format.Hash) bool { asked.Store(true); return false }
+	d := newDealing(f.dealer(t), plan, Options{})
+	for id, s := range d.segments {
+		d.pending[s] = true
+		d.rebuilder.Lose(id)
+	}
+	if must(t, d.settle(t.Context())); !asked.Load() {
+		t.Error("all ran together, and no host was asked for its frames")
 	}
 }

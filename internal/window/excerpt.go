@@ -144,7 +144,7 @@ func writeExcerpt(ctx context.Context, dir string, m *Manifest, source Source, f
 	}
 	fetching, stopped := errgroup.WithContext(ctx)
 	fetching.Go(func() error { return w.fetchNew(stopped, source, stored.eachName) })
-	mayBeCached := slices.DeleteFunc(m.segments(), func(s *Segment) bool { return m.supply.Covers[s.ID()] == CoversAll }) // a lost host takes seconds to ask
+	mayBeCached := slices.DeleteFunc(m.segments(), func(s *Segment) bool { return m.supply.Covers[s.ID()] == CoversAlone })
 	fetching.Go(func() error { return w.fetchFrames(stopped, frames, mayBeCached) })
 	if err := fetching.Wait(); err != nil {
 		return nil, nil, err

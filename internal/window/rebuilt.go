@@ -29,6 +29,8 @@ const (
 	CoversNothing     Cover = iota
 	CoversNeverCached       // those for which its host cached no frame
 	CoversAll
+	// CoversAlone is CoversAll with no sender left to run. So the segment's host need not be asked, which takes seconds if it is lost.
+	CoversAlone
 )
 
 // A Supply is what some segments have in place of their hosts' frames.

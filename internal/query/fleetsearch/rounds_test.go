@@ -98,7 +98,7 @@ func (w *slowWorker) Run(_ context.Context, call task.Call, _ task.Listener) (ta
 	}
 	o, r := must.Get(task.Decode[order](call.Args)), outcome{}
 	for _, id := range slices.Concat(o.Goals...) {
-		if slices.Contains(w.lost, id) && o.Supply.Covers[id] != window.CoversAll {
+		if slices.Contains(w.lost, id) && o.Supply.Covers[id] < window.CoversAll {
 			r.Uncached = append(r.Uncached, id)
 		}
 	}
