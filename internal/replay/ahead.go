@@ -167,6 +167,9 @@ func (h *HeadStart) replay(ctx context.Context, dealer *tasks.Dealer, lists []ta
 			for _, id := range r.Uncached {
 				h.failedAt[id] = time.Now()
 			}
+			if r.Failure != "" { // such as a process that died once, which is a divergence at an unknown event
+				dealer.SayOnce("failed "+worker, "Worker %s failed, and its task is dealt again: %s", worker, r.Failure)
+			}
 			var err error
 			for _, o := range r.Outcomes {
 				if r.Diverged == nil && o.standsAlone() {

@@ -28,7 +28,7 @@ type batchArgs struct {
 	Goals   []window.SegmentID
 	Supply  window.Supply
 	Logs    bool // the output is wanted
-	Ahead   bool // whatever fails will be tried again, so no error is reported
+	Ahead   bool // whatever fails will be tried again, so an error is only a Failure in the result
 }
 
 func (b *batchArgs) hasSenders() bool { return len(b.Supply.Covers) > 0 }
@@ -39,6 +39,7 @@ type batchResult struct {
 	Uncached []window.SegmentID // those that need their senders; some may not be goals
 	Diverged *Divergence        // the earliest; the outcomes are then of use only for their output
 	Stop     *Divergence        // the earliest that is no data race
+	Failure  string             // see Ahead
 
 	// The worker's process, and what it had used in all when the task began and when it ended.
 	Process      uint64
@@ -79,7 +80,7 @@ var replayBatch = tasks.Define("replay.batch", func(ctx context.Context, env *ta
 	}
 	t := &batchTask{batchArgs: b, env: env, plan: plan, result: &r, identities: map[window.SegmentID]format.Hash{}}
 	if err = t.run(ctx); err != nil && b.Ahead {
-		r.Outcomes, err = nil, ctx.Err()
+		r.Outcomes, r.Failure, err = nil, err.Error(), ctx.Err()
 	} else if err != nil && !errors.Is(err, tasks.ErrUnfit) {
 		err = machineError{err}
 	}

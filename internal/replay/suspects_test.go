@@ -1,8 +1,10 @@
 package replay
 
 import (
+	"context"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
@@ -12,6 +14,7 @@ import (
 	"reprise.dev/reprise/internal/replay/tracee"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/shim/abi"
+	tasks "reprise.dev/reprise/internal/task"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -112,5 +115,25 @@ func TestAnOutcomeHasItsStateWhateverFollowsItInItsTask(t *testing.T) {
 	must(t, err)
 	if len(r.Outcomes) != 2 || slices.ContainsFunc(r.Outcomes, func(o segmentOutcome) bool { return o.State.IsZero() }) {
 		t.Errorf("the outcomes are %+v", r.Outcomes)
+	}
+}
+
+// A failingSource is a worker that can plan, and cannot fetch.
+type failingSource struct{ *fakeWorker }
+
+func (failingSource) SourceOf(context.Context, *window.Manifest, func(int, int, int64)) (window.Source, error) {
+	return nil, errors.New("a fault of this machine")
+}
+
+func TestAHeadStartsFailureIsTold(t *testing.T) {
+	w := replaytest.Relay(t).Window
+	fleet, said := failingSource{&fakeWorker{fakeFleet: newFakeFleet(t, w, w)}}, ""
+	dealer := tasks.NewDealer(tasks.Options{Fleet: func(tasks.Priority) (tasks.Fleet, error) { return fleet, nil }, Say: func(text string) { said += text }})
+	defer dealer.Close()
+	ahead, err := StartAhead(t.Context(), dealer, seal.Stretch{From: w.From, To: w.To + 1e9}, []seal.Stretch{{From: w.From, To: w.To}}, Options{})
+	must(t, err)
+	defer ahead.Stop()
+	if <-ahead.ended; !strings.Contains(said, "a fault of this machine") {
+		t.Errorf("it said %q", said)
 	}
 }

@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The head start kept a task's outcomes only if it had not diverged, and dropped the divergence. The segment was replayed again, and was exact. Reading found four more paths that dropped one: a repeat that had no frames, `merge`, a verdict that was another divergence, and the second replay of a long window, whose "exact" replaced a divergence that two machines had had.
 
-**Fix.** `replay/suspects.go` keeps every divergence that any task has returned, and decides at the end which were not repeated. Their segments avoid that worker. A verdict that has diverged lists them too, `merge` joins the lists, and a second replay can only choose another divergence. Each worker's first is also said on stderr at once, since the leader may fail before it reports.
+**Fix.** `replay/suspects.go` keeps every divergence that any task has returned, and decides at the end which were not repeated. Their segments avoid that worker. A verdict that has diverged lists them too, `merge` joins the lists, and a second replay can only choose another divergence. Each worker's first is also said on stderr at once, since the leader may fail before it reports. So is any other failure of a head start, such as a process that died once.
 
 **Test.** `TestAHeadStartsDivergenceIsReported`, `TestADivergenceIsReportedThoughItsRepeatHasNoFrames` and `TestNeitherAMergeNorASecondReplayDropsADivergence` in `internal/replay`.
 
