@@ -4,7 +4,7 @@
 Under all of them, the dealer took an error for the task's own unless it was on a list: an errno, a network's error, damage. Cases with a cut link (SB4, SB5), little memory (SB3) and a flipped bit (SB10) each had an error that was not on the list, or a failure that was no error.
 
 **The decision.** The list is turned round. Every failure is the machine's unless it is marked as a mistake in the question. The dealer tries one more worker, or all of them if the error is a disk's or a network's, and then runs the same task in its own process.
-Leaders are ordinary tasks, of which two workers at most are tried, since each has tried all the others. `cli/onworker.go` is the one way in.
+Leaders are ordinary tasks, of which two workers at most are tried, since each has tried all the others. One that has failed leads nothing more for that command: in SB5 each waited a minute for chunks that it could not reach. `cli/onworker.go` is the one way in.
 
 | Option | Why not |
 |---|---|

@@ -106,8 +106,10 @@ type Dealer struct {
 	shared *sync.Map // []byte by format.Hash, and *window.Window by WindowRef
 	roams  atomic.Bool
 	said   sync.Map
-	runs   *atomic.Int64  // counts those under way
-	moves  *atomic.Uint64 // and the signs of life of their attempts
+	// failedLeaders has the names of the workers that have failed to lead. They lead no more for this dealer, since each such failure may take minutes.
+	failedLeaders sync.Map
+	runs          *atomic.Int64  // counts those under way
+	moves         *atomic.Uint64 // and the signs of life of their attempts
 
 	mu       sync.Mutex
 	inFlight map[Worker][priorities]int // from all runs

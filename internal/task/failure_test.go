@@ -195,3 +195,17 @@ func TestALeaderThatHangsIsGivenUp(t *testing.T) {
 		}
 	})
 }
+
+func TestAWorkerThatHasFailedToLeadLeadsNoMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := failingPool(errors.New("it cannot read the whole fleet"))
+		d := NewDealer(Options{Connect: func(*Dealer) Pool { return pool }})
+		defer d.Close()
+		for _, leads := range []bool{true, true, false} {
+			ranOn(t, d, Task[sleeping]{Leads: leads})
+		}
+		if pool.attempts() != 2 {
+			t.Errorf("it had %d attempts", pool.attempts())
+		}
+	})
+}

@@ -129,6 +129,11 @@ func (r *run) add(items []*item) {
 	}
 	slices.SortStableFunc(items, heaviestFirst)
 	for _, it := range items {
+		if it.leads {
+			for name := range r.dealer.failedLeaders.Range {
+				it.excluded = append(it.excluded, name.(string))
+			}
+		}
 		r.left, r.total, it.waiting = r.left+1, r.total+it.weight, true
 		switch key := keyOf(it); {
 		case it.excluded != nil:
@@ -322,6 +327,9 @@ func (r *run) noteFailure(it *item, name string, failure *Failure) {
 	}
 	if !lacksRoom && (!failure.Unfit || it.leads) {
 		it.failures++
+	}
+	if it.leads && !lacksRoom && !failure.Mistaken {
+		r.dealer.failedLeaders.Store(name, true)
 	}
 	if !failure.Unfit || lacksRoom {
 		it.untold = append(it.untold, fmt.Sprintf("Worker %s failed where another machine did not: %v", name, failure))
