@@ -32,7 +32,8 @@ type tracer struct {
 	source
 	requests requestWriter
 	spans    map[*window.Process][]ptrace.Span
-	calls    map[callSide]*branch // the latest of each, for the later parts of its bodies
+	calls    map[callSide]*branch    // the latest of each, for the later parts of its bodies
+	beneath  map[format.EventID]bool // the messages that a span had no place for, and that are instants beneath it
 }
 
 type callSide struct {
@@ -80,7 +81,7 @@ func decodeID(text string, size int) []byte {
 func newOTLP(w io.Writer, from source) encoder {
 	return &tracer{
 		source: from, requests: requestWriter{source: from, out: w, limit: maxRequest},
-		spans: map[*window.Process][]ptrace.Span{}, calls: map[callSide]*branch{},
+		spans: map[*window.Process][]ptrace.Span{}, calls: map[callSide]*branch{}, beneath: map[format.EventID]bool{},
 	}
 }
 
@@ -95,21 +96,26 @@ func (t *tracer) add(e *event) error {
 	default:
 		t.calls[side] = branches[0]
 		for _, b := range branches {
-			b.add(e)
+			if other := b.add(e); other != nil && other.body+other.fields+other.metadata != "" && !t.beneath[other.id] {
+				t.beneath[other.id] = true
+				t.instant(other, b)
+			}
 		}
 	}
 	return t.requests.err
 }
 
-// add keeps a span's first event, and its first reply or else its status. Segments come in no order.
-func (b *branch) add(e *event) {
+// add keeps a span's first event, and its first reply or else its status. It returns the event that it has no place for, or nil.
+// Segments come in no order.
+func (b *branch) add(e *event) *event {
 	isReply := e.kind == inspect.Send && b.kind == trace.Server || e.kind == inspect.Deliver && b.kind == trace.Client
 	switch {
 	case !isReply && (b.first == nil || e.id.Seq < b.first.id.Seq):
-		b.first = e
+		b.first, e = e, b.first
 	case isReply && (b.reply == nil || e.status.grpc != "" || b.reply.status.grpc == "" && e.id.Seq < b.reply.id.Seq):
-		b.reply = e
+		b.reply, e = e, b.reply
 	}
+	return e
 }
 
 func (t *tracer) finish(report *Report) error {
