@@ -101,6 +101,9 @@ Both reports are true. The tests now compare with a pull that is made after late
 
 - **Senders and readers are not compared across tasks.** A write is verified against its live digest, and a reader against its next checkpoint, but a tag that named the wrong write would show only in a pulled window.
   A sum for each pair of processes would need a hash that does not depend on how reads divide a write, and would have to leave out what was never read.
+  That was tried as a prototype: each reader put its writes together again, and both sides summed a hash of each write's number, size and checksum. It raises false alarms on sound recordings. In 30 s of 15 processes, 17 of 180 pairs differed, which were of 11 of the 15 senders; in the tests' relay, 2 of 6.
+  The cause was 8 of 1,872 writes that were not read in the window, and 9 that were read there and written before it. No write was read only in part. So a sum cannot be the verdict, and replaying the pairs that differ would replay most senders again.
+  What is left to try is a second round on logs alone: each reader returns the number, size and checksum of the writes that it read, about 6 bytes each, and a task for each sender's host compares those with its log. That reads every log twice, and by estimate sends 600 MB through the leader at full size.
 - **A check needs the ordered plan on the command's machine,** about 8 B a message, and sends each epoch's tables to as many as three workers. That is several percent of the window, against an aim of 1%. The tables should go from the tasks that order to those that check.
 - **Weights are counts of events.** A service that computes has few, and so is dealt late. The summaries could carry each run's CPU time.
 - **A divergence is reported when all is done.** Later epochs could be cancelled.
