@@ -3,6 +3,7 @@ package systemd
 import (
 	"cmp"
 	"context"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -80,10 +81,13 @@ func (p properties) at(name string) time.Duration {
 	return microseconds(p.last(name + "TimestampMonotonic"))
 }
 
+// command matches a property that is one of a unit's commands. Its arguments are printed as they are, newlines and all.
+var command = regexp.MustCompile(`(?ms)^(Exec\w+)=\{ path=.*? ; status=\S* \}$`)
+
 // show returns some properties of the units that names or patterns choose, or of the manager if there are none.
 func (u *Units) show(ctx context.Context, names string, units []string) (all []properties, _ error) {
 	out, err := u.run(ctx, "systemctl", append([]string{"show", "--all", "--property=" + names, "--"}, units...)...)
-	for paragraph := range strings.SplitSeq(strings.TrimSpace(string(out)), "\n\n") {
+	for paragraph := range strings.SplitSeq(strings.TrimSpace(command.ReplaceAllString(string(out), "$1=command")), "\n\n") {
 		unit := properties{}
 		for line := range strings.SplitSeq(paragraph, "\n") {
 			name, value, _ := strings.Cut(line, "=")

@@ -187,7 +187,7 @@ func (u *Units) merge(logged []message, loaded map[string]properties, unloaded m
 		if in.end == 0 && old.end > asked { // it has ended since
 			in.end, in.killed = old.end, old.killed
 		}
-		if old.shown && old.start < in.start { // another process has become its main one
+		if old.shown && old.start != old.end && old.start < in.start { // something ran, and another process has become its main one
 			in.start, in.starting = old.start, old.starting
 		}
 		u.invocations[in.id], current[in.id] = in, true

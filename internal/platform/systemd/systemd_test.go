@@ -22,7 +22,7 @@ type machine struct {
 }
 
 func (m machine) run(_ context.Context, program string, arguments ...string) ([]byte, error) {
-	last, unit := arguments[len(arguments)-1], "Id=shop-job.service\n"+m.definition+"\n"+m.state
+	last, unit := arguments[len(arguments)-1], strings.TrimSpace("Id=shop-job.service\n"+m.definition)+"\n"+m.state
 	switch {
 	case program == "journalctl" && last == "_PID=1":
 		return []byte(strings.Join(m.journal, "\n")), nil
@@ -35,7 +35,7 @@ func (m machine) run(_ context.Context, program string, arguments ...string) ([]
 	case last == "shop-job.service" && m.definition == "":
 		return []byte("Id=shop-job.service\nLoadState=not-found"), nil
 	case last == "shop-job.service" || last == "shop-*.service" && m.state != "":
-		return []byte(strings.ReplaceAll(unit, "\n\n", "\n")), nil
+		return []byte(unit), nil
 	}
 	return nil, nil
 }
@@ -59,17 +59,18 @@ func TestAUnitIsMissingOnlyIfItsMainProcessIsShownToHaveRunUnrecorded(t *testing
 		recordedFrom int // 0 if it has no process
 		want         string
 	}{
-		"it never ran":              {machine: machine{definition: plain}, want: sealed},
-		"it ran unrecorded":         {machine: machine{definition: plain, journal: ran}, want: missing},
-		"it cannot replay":          {machine: machine{definition: plain + "\nEnvironment=A=b REPRISE_REPLAY=false", journal: ran}, want: sealed},
-		"its settings have gone":    {machine: machine{journal: ran}, want: named},
-		"a command before it fails": {machine: machine{definition: plain + "\nExecStartPre=check", journal: preFailed}, want: named},
-		"its condition fails":       {machine: machine{definition: plain + "\nExecCondition=check", journal: []string{ran[0], logged(8, unitSkipped, ""), ran[2]}}, want: named},
-		"it is the second command":  {machine: machine{definition: plain + "\nExecStart=next", state: running(2, 7)}, recordedFrom: 7, want: named},
-		"its messages are filtered": {machine: machine{definition: plain + "\nLogLevelMax=5"}, want: named},
-		"all messages are filtered": {machine: machine{definition: plain, level: "notice"}, want: named},
-		"filtered, but unchanged":   {machine: machine{definition: plain + "\nLogLevelMax=5", state: running(-1, -1)}, recordedFrom: -1, want: sealed},
-		"filtered, and restarted":   {machine: machine{definition: plain + "\nLogLevelMax=5", state: running(7, 7)}, recordedFrom: 7, want: named},
+		"it never ran":               {machine: machine{definition: plain}, want: sealed},
+		"it ran unrecorded":          {machine: machine{definition: plain, journal: ran}, want: missing},
+		"it cannot replay":           {machine: machine{definition: plain + "\nEnvironment=A=b REPRISE_REPLAY=false", journal: ran}, want: sealed},
+		"its settings have gone":     {machine: machine{journal: ran}, want: named},
+		"a command before it fails":  {machine: machine{definition: plain + "\nExecStartPre=check", journal: preFailed}, want: named},
+		"its condition fails":        {machine: machine{definition: plain + "\nExecCondition=check", journal: []string{ran[0], logged(8, unitSkipped, ""), ran[2]}}, want: named},
+		"it is the second command":   {machine: machine{definition: plain + "\nExecStart=next", state: running(2, 7)}, recordedFrom: 7, want: named},
+		"a command has a blank line": {machine: machine{definition: plain + "\nLogLevelMax=5\nExecStop={ path=/bin/echo ; argv[]=echo a\n\nb ; status=0/0 }", state: running(-1, -1)}, recordedFrom: -1, want: sealed},
+		"its messages are filtered":  {machine: machine{definition: plain + "\nLogLevelMax=5"}, want: named},
+		"all messages are filtered":  {machine: machine{definition: plain, level: "notice"}, want: named},
+		"filtered, but unchanged":    {machine: machine{definition: plain + "\nLogLevelMax=5", state: running(-1, -1)}, recordedFrom: -1, want: sealed},
+		"filtered, and restarted":    {machine: machine{definition: plain + "\nLogLevelMax=5", state: running(7, 7)}, recordedFrom: 7, want: named},
 	} {
 		u := &Units{pattern: must.Get(parsePattern("shop-*")), run: c.run, invocations: map[string]invocation{}}
 		clock := inventory.Clock{Wall: inventory.FromMonotonic()(began), Fleet: at(0)}
@@ -90,6 +91,17 @@ func TestAUnitIsMissingOnlyIfItsMainProcessIsShownToHaveRunUnrecorded(t *testing
 		if got != c.want || stated.Through < at(9) {
 			t.Errorf("%s: the time is %s, want %s: %+v", name, got, c.want, stated.Statement)
 		}
+	}
+}
+
+func TestAnInvocationInWhichNothingRanHasNoLength(t *testing.T) {
+	u := &Units{invocations: map[string]invocation{}}
+	for _, changed := range []string{"1000000", "9000000"} {
+		unit := properties{"InvocationID": {"a"}, "ActiveState": {"failed"}, "StateChangeTimestampMonotonic": {changed}}
+		u.merge(nil, map[string]properties{"shop-job.service": unit}, nil, 10*time.Second)
+	}
+	if in := u.invocations["a"]; in.start != in.end {
+		t.Errorf("it lasts from %v to %v", in.start, in.end)
 	}
 }
 
