@@ -241,8 +241,9 @@ func (a *app) awaitChange(ctx context.Context, log *slog.Logger, old *config.Con
 		cfg, err := config.Load(a.config)
 		// A file that is half written may load. Only one that stays the same for the whole wait is taken up.
 		after, _ := os.ReadFile(a.config)
+		read := time.Now() // the wait ends here, since the file may change while the recorders are asked
 		if !bytes.Equal(text, previous) || !bytes.Equal(text, after) {
-			unchanged = time.Now().Add(-reloadPoll / 2)
+			unchanged = read.Add(-reloadPoll / 2)
 		}
 		settled, previous = nil, after
 		if err == nil {
@@ -261,7 +262,7 @@ func (a *app) awaitChange(ctx context.Context, log *slog.Logger, old *config.Con
 				cfg.RevokedSince = old.RevokedSince
 				settled, old = text, cfg
 			}
-		} else if time.Since(unchanged) > reloadPoll+delay {
+		} else if read.Sub(unchanged) > reloadPoll+delay {
 			return cfg
 		}
 	}

@@ -199,6 +199,7 @@ func TestAConfigIsTakenUpOnlyOnceItHasStoppedChanging(t *testing.T) {
 		if n := len(next.Revoked); n < writes {
 			next.Revoked = append(next.Revoked, fmt.Sprint("client:user", n))
 			must.Do(t, next.Save(f.Path))
+			time.Sleep(reloadPoll) // the recorders are slow to answer
 		}
 		return dialAsClient(cfg)
 	}
