@@ -78,6 +78,8 @@ const (
 	fillCheckInterval = 100 * time.Millisecond
 	// tidyEvery is how often abandoned files are looked for.
 	tidyEvery = time.Minute
+	// A service with a memory limit can outlast its agent for so long, if that crashes or if it is stopped.
+	afterCrash, afterStop = time.Minute, 10 * time.Minute
 	// maxLog bounds a log chunk before compression, and with it the collector's memory.
 	maxLog = format.MaxLogSize / 4
 )
@@ -306,6 +308,7 @@ func (c *Collector) free() error {
 			continue
 		}
 		ring.Release(m.At)
+		ring.AllocateAhead(afterCrash)
 		binaries = append(binaries, ring.Binary)
 	}
 	// A mark outlives its ring, or the next collector would take the ring for a new one.

@@ -12,10 +12,11 @@ import (
 const farewellTries = 5
 
 // Farewell commits a summary that lets the host leave the roster, if no recorded process is running.
-// Otherwise it does nothing.
+// Otherwise it gives those that are room to go on without an agent.
 func (c *Collector) Farewell(ctx context.Context) error {
 	for range farewellTries {
 		if !c.startLeaving() {
+			c.allocateForAbsence()
 			return nil
 		}
 		if err := c.Flush(ctx); err != nil || c.hasLeft() {
@@ -32,6 +33,14 @@ func (c *Collector) startLeaving() bool {
 	defer c.mu.Unlock()
 	c.leaving = len(c.rings) == 0
 	return c.leaving
+}
+
+func (c *Collector) allocateForAbsence() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, ring := range c.rings {
+		ring.AllocateAhead(afterStop)
+	}
 }
 
 func (c *Collector) hasLeft() bool {

@@ -104,7 +104,11 @@ func accountOfUser(socket int, free int64) ([]account, error) {
 	if err != nil {
 		return nil, err
 	}
-	return []account{{name: fmt.Sprint("user ", peer.Uid), free: free}}, nil
+	return []account{userAccount(peer.Uid, free)}, nil
+}
+
+func userAccount(uid uint32, free int64) account {
+	return account{name: fmt.Sprint("user ", uid), free: free}
 }
 
 // hasEnded reports whether a process is exiting or gone. The kernel shows such a one in no cgroup.

@@ -38,6 +38,7 @@ type Ring struct {
 	header *abi.Ring // in page
 	size   uint64
 	damage error
+	pace   pace
 }
 
 // OpenRing opens the ring of a process. One that holds nonsense opens too, since its process must

@@ -1,0 +1,50 @@
+package collect_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/host/collect"
+	"reprise.dev/reprise/internal/host/hostdir"
+	"reprise.dev/reprise/internal/host/hostdir/hostdirtest"
+	"reprise.dev/reprise/internal/must"
+	"reprise.dev/reprise/internal/shim/abi"
+)
+
+func TestALimitedServiceHasAMinuteOfItsRingAllocated(t *testing.T) {
+	const perSecond, ringSize = 64 << 10, 16 << 20
+	var clock atomic.Int64
+	clock.Store(time.Hour.Microseconds())
+	path, sink := t.TempDir(), newHost(t)
+	dir := must.Get(hostdir.Open(path, hostdir.Config{Name: "a", Allocates: true, RingSize: ringSize, Monotonic: clock.Load}))
+	defer dir.Close()
+	c := must.Get(collect.New(dir, sink, collect.Config{Host: "a", Joined: dir.Now()}))
+	defer c.Close()
+	busy, idle, unlimited := hostdirtest.BornAs(t, path, "busy", 1, clock.Load), hostdirtest.BornAs(t, path, "idle", 2, clock.Load), hostdirtest.BornAs(t, path, "unlimited", 3, clock.Load)
+	for _, p := range []*hostdirtest.Process{busy, idle, unlimited} {
+		p.Add(abi.Record{Kind: abi.Start})
+	}
+	busy.Header.Allocated, idle.Header.Allocated = abi.RingBlock, abi.RingBlock // as their first requests would have it
+	for range 3 * 60 / 5 {
+		busy.Add(abi.Record{Kind: abi.Syscall, Data: make([]byte, 5*perSecond)})
+		unlimited.Add(abi.Record{Kind: abi.Syscall, Data: make([]byte, 5*perSecond)})
+		clock.Add(5 * time.Second.Microseconds())
+		must.Do(t, c.Flush(t.Context()))
+	}
+	want := func(when string, p *hostdirtest.Process, least, most int64) {
+		var stat unix.Stat_t
+		must.Do(t, unix.Stat(p.RingFile(), &stat))
+		if usable := int64(p.Header.Allocated) - int64(p.Header.Tail); usable < least && least > 0 || 512*stat.Blocks < usable || 512*stat.Blocks > most {
+			t.Errorf("%s, process %v may use %d bytes, and its ring takes %d", when, p.ID, usable, 512*stat.Blocks)
+		}
+	}
+	want("as the agent runs", busy, 50*perSecond, 70*perSecond)
+	must.Do(t, c.Farewell(t.Context()))
+	want("once it has stopped", busy, ringSize-abi.RingBlock, ringSize+abi.RingBlock)
+	idle.Header.Allocated = 0 // the test did not allocate that block
+	want("once it has stopped", idle, 0, 2*abi.RingBlock)
+	want("once it has stopped", unlimited, 0, 2*abi.RingBlock)
+}
