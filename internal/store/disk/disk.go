@@ -58,6 +58,8 @@ type Disk struct {
 	packs *pack.Folder
 	index *pebble.DB
 
+	readOnly bool // see readonly.go
+
 	queueing sync.Mutex
 	queue    []*put
 	writing  sync.Mutex   // held by whoever changes the packs or the index
@@ -98,9 +100,7 @@ func Open(fsys vfs.FS, path string, log *slog.Logger) (_ *Disk, err error) {
 	if d.packs, err = pack.Open(fsys, fsys.PathJoin(path, "packs")); err != nil {
 		return nil, err
 	}
-	if err := d.hasRoom(reserve / 16); err != nil { // Pebble panics if it cannot write
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
+	d.readOnly = !d.HasWorkingRoom()
 	if d.lock, err = fsys.Lock(fsys.PathJoin(path, "lock")); err != nil {
 		return nil, fmt.Errorf("%s is in use; is another recorder running there? %w", path, err)
 	}
@@ -112,6 +112,10 @@ func Open(fsys vfs.FS, path string, log *slog.Logger) (_ *Disk, err error) {
 	}
 	if err := d.openOverflow(); err != nil {
 		return nil, errors.Join(err, d.Close())
+	}
+	if d.readOnly {
+		log.Error("another program has filled the disk; it can only be read until there is room")
+		go d.awaitReopening()
 	}
 	return d, nil
 }
@@ -320,9 +324,17 @@ func (d *Disk) hasRoom(bytes uint64) error {
 	return nil
 }
 
-// freeBeyond returns the free space, less some bytes. A small disk is held to a share of those.
-// One whose free space cannot be read is taken to be empty.
+// freeBeyond is spareBeyond, but a read-only disk has none.
 func (d *Disk) freeBeyond(bytes uint64) int64 {
+	if d.readOnly {
+		return -1
+	}
+	return d.spareBeyond(bytes)
+}
+
+// spareBeyond returns the free space, less some bytes. A small disk is held to a share of those.
+// One whose free space cannot be read is taken to be empty.
+func (d *Disk) spareBeyond(bytes uint64) int64 {
 	usage, err := d.fs.GetDiskUsage(d.path)
 	if err != nil {
 		return math.MaxInt64 / 2

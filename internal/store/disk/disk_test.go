@@ -171,9 +171,11 @@ func TestAFullDiskStillTakesWhatWouldEmptyIt(t *testing.T) {
 	}
 	shut(t, d)
 	fsys.free = 0
-	if _, err := Open(fsys, "/disk", slog.New(slog.DiscardHandler)); !errors.Is(err, ErrFull) {
-		t.Errorf("opening with no room at all: %v", err)
+	d = must.Get(Open(fsys, "/disk", slog.New(slog.DiscardHandler)))
+	if vital, dropped := d.PutVital(packtest.Item("", 0, 2)), d.Drop(1, nil); !errors.Is(vital, ErrFull) || !errors.Is(dropped, ErrFull) {
+		t.Errorf("once it is opened with no room at all, a vital item gets %v, and a drop %v", vital, dropped)
 	}
+	must.Do(t, d.Close())
 }
 
 func TestDamageCostsOnlyWhatItTouches(t *testing.T) {

@@ -139,9 +139,15 @@ func (d *Disk) tryIndex() (err error) {
 	if err := d.checkManifest(); err != nil {
 		return err
 	}
+	fsys := d.fs
+	if d.readOnly {
+		if fsys, err = newOverlay(d.fs, d.indexPath()); err != nil {
+			return err
+		}
+	}
 	var opened atomic.Bool
 	options := &pebble.Options{
-		FS: indexFS{vfs.OnDiskFull(d.fs, d.awaitRoom), d}, DisableWAL: true, Logger: pebbleLog{d}, CacheSize: 16 << 20,
+		FS: indexFS{vfs.OnDiskFull(fsys, d.awaitRoom), d}, DisableWAL: true, Logger: pebbleLog{d}, CacheSize: 16 << 20,
 		FormatMajorVersion: pebble.FormatNewest,
 		EventListener: &pebble.EventListener{
 			BackgroundError: d.backgroundError,

@@ -161,6 +161,9 @@ func (d *Disk) Residents(number uint64) (residents []Resident, err error) {
 // Drop deletes a pack, with the given items, once it has copied the others to a new one. A crash
 // at any point leaves every item that was to be kept.
 func (d *Disk) Drop(number uint64, doomed []*api.Label) error {
+	if d.readOnly {
+		return ErrFull
+	}
 	// The pack that is being written may be this one. If not, it holds new items, which would be
 	// copied in their turn when the survivors expired.
 	d.writing.Lock()

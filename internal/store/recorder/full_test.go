@@ -10,9 +10,11 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/must"
@@ -131,7 +133,53 @@ func testAFullRecorderTakesUpANewConfig(t *testing.T) {
 	f.StopAll()
 	f.Config.KeepFor /= 2
 	f.StartAll()
+	full.Store(false)
+	put(t, f.DialPrivileged().Cluster("us"), 1, 1) // at once, since the disk was not opened read-only
 	must.Get(f.Dial(config.RoleClient).Cluster("us").Get(t.Context(), item.ID))
 	f.StopAll()
 	must.Do(t, open.Close())
+}
+
+func TestARecorderStartsOnAFullDisk(t *testing.T) {
+	recordertest.InVirtualTime(t, testARecorderStartsOnAFullDisk)
+}
+
+func testARecorderStartsOnAFullDisk(t *testing.T) {
+	f, full, refusing := recordertest.NewSmall(t, "us"), new(atomic.Bool), new(atomic.Bool)
+	refuseWrites := errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if refusing.Load() && (op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpFileWrite) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	f.FS = map[string]vfs.FS{"us-1": brimmingFS{errorfs.Wrap(vfs.Default, refuseWrites), full}}
+	f.StartAll()
+	insider, reader := f.DialPrivileged().Cluster("us"), f.Dial(config.RoleClient).Cluster("us")
+	items := put(t, insider, 0, 1)
+	f.StopAll()
+	f.StartAll()
+	items = append(items, put(t, insider, 1, 2)...) // the index on the disk will lack these
+
+	full.Store(true)
+	for range 2 {
+		f.StopAll()
+		refusing.Store(true)
+		f.StartAll()
+		for _, it := range items {
+			must.Get(reader.Get(t.Context(), it.ID))
+		}
+	}
+	more := chunk(10)
+	if insider.Put(t.Context(), more) == nil {
+		t.Error("a full disk took an item")
+	}
+	refusing.Store(false)
+	full.Store(false)
+	must.Eventually(t, "storing", func() error { return insider.Put(t.Context(), more) })
+	for _, it := range append(items, more) {
+		must.Get(reader.Get(t.Context(), it.ID))
+	}
+	if entries, _, err := audit.Read(t.Context(), reader, 0); len(entries) < 3 {
+		t.Errorf("the pulls of three lives left %d entries: %v", len(entries), err)
+	}
 }

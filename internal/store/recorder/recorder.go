@@ -76,8 +76,8 @@ type Options struct {
 	Etcd      clientv3.KV
 }
 
-// An OpenDisk keeps a recorder's disk open from one config to the next. A disk that another program has filled can be
-// read, but not opened.
+// An OpenDisk keeps a recorder's disk open from one config to the next. Opening it again would scan its latest
+// packs, and leave it read-only if another program has filled it.
 type OpenDisk struct{ disk *disk.Disk }
 
 // Close must follow the last Run.
@@ -147,6 +147,10 @@ func Run(ctx context.Context, o Options) error {
 	defer counter.close()
 	for {
 		err := runOnce(ctx, o, counter)
+		if errors.Is(err, disk.ErrHasRoom) {
+			o.Log.Info("the disk has room again; opening it for writing")
+			continue
+		}
 		if !errors.Is(err, errRestored) {
 			return err
 		}
