@@ -36,5 +36,5 @@ So a rule either steps back a host that was right, or moves the fleet's time on 
 **The fourth fix.** A summary that is distrusted is copied, with its chunks, into a data folder of its own, which an agent can ship to spare recorders. `TestWhatAHostSpooledBeforeItWasSetBackCanBePulledFromSpareRecorders` does that, and pulls every event.
 The first try failed, since spare recorders begin their recording at the present. They must be founded on wall clocks that are set back.
 The fleet's own windows still have a hole, and its cause, that the host's clock was far ahead of the fleet's, is true in both fleets.
-What a ring held at the step back is still lost, which is about a second. A process's events before its first checkpoint in that folder are kept, but no command joins them to the fleet's.
+The rings are flushed just before the step, for 2 s at most (`TestAHostThatStepsBackSetsAsideWhatItsRingsHeld` in `test/deletion`). Without that, up to a second of each was lost. What comes during that flush still is, as is all that the rings held if the agent was down when the time was set back. A process's events before its first checkpoint in that folder are kept, but no command joins them to the fleet's.
 See `TestKnownIssueAHostIsOutvotedByThoseThatWerePausedWithItsRecorders`.

@@ -174,7 +174,10 @@ func (s *site) runAgent(o agent.Options, cutOff *atomic.Bool) (stop func(cause e
 	o.Config.Network = link{o.Config.Network, cutOff}
 	ctx, cancel := context.WithCancelCause(context.Background())
 	ready, done := make(chan struct{}), make(chan struct{})
-	o.Cluster, o.Log, o.Monotonic, o.Ready = "us", s.log(), s.hostClock, sync.OnceFunc(func() { close(ready) })
+	o.Cluster, o.Log, o.Ready = "us", s.log(), sync.OnceFunc(func() { close(ready) })
+	if o.Monotonic == nil {
+		o.Monotonic = s.hostClock
+	}
 	go func() {
 		defer close(done)
 		if err := agent.Run(ctx, o); err != nil {

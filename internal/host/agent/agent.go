@@ -96,11 +96,12 @@ type agent struct {
 	opened    chan struct{} // closed once there is a pageClock
 	announced chan struct{} // closed once a health report has followed that
 
-	inherited  int64         // the last promise of an earlier boot, until it has been compared with the fleet's time
-	distrusted int64         // that promise, if it was far ahead
-	lost       string        // the reason for a loss of data, to be set on the next summary that is shipped
-	doubting   time.Time     // since when a majority has lacked a chunk that was shipped
-	chunksLost chan struct{} // tells the collector that what it stored before cannot be relied on
+	inherited  int64              // the last promise of an earlier boot, until it has been compared with the fleet's time
+	distrusted int64              // that promise, if it was far ahead
+	lost       string             // the reason for a loss of data, to be set on the next summary that is shipped
+	doubting   time.Time          // since when a majority has lacked a chunk that was shipped
+	flushNow   chan chan struct{} // asks the collector for a flush, after which it closes the channel that it was sent
+	chunksLost chan struct{}      // tells the collector that what it stored before cannot be relied on
 
 	shipped      atomic.Int64 // the Time of the last summary that this run has shipped
 	oldSpools    atomic.Int32 // how many of other groups are left
@@ -131,6 +132,7 @@ func runOnce(ctx context.Context, o Options, move context.CancelCauseFunc) (err 
 	defer fleet.Close()
 	o.FS = cmp.Or(o.FS, vfs.Default)
 	a := &agent{Options: o, fleet: fleet, failureLog: failureLog{log: o.Log}, chunksLost: make(chan struct{}, 1), opened: make(chan struct{}), announced: make(chan struct{})}
+	a.flushNow = make(chan chan struct{})
 	if err := pack.MakeFolder(a.FS, o.Dir); err != nil {
 		return err
 	}
@@ -294,6 +296,7 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 func (a *agent) collect(ctx context.Context, c *collect.Collector) error {
 	running, replace := context.WithCancel(ctx)
 	defer replace()
+	defer together(ctx, func(ctx context.Context) { a.flushOnRequest(ctx, c) })()
 	go func() {
 		select {
 		case <-a.chunksLost:

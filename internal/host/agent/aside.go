@@ -7,8 +7,10 @@ import (
 	"math"
 	"path/filepath"
 	"strconv"
+	"time"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/host/collect"
 	"reprise.dev/reprise/internal/host/spool"
 	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/pack"
@@ -29,6 +31,36 @@ type aside struct {
 }
 
 func (a *agent) asideFolder() string { return filepath.Join(a.Dir, "set-aside") }
+
+// lastFlushTimeout bounds for how much longer the host's services go by a clock that is far ahead.
+const lastFlushTimeout = 2 * time.Second
+
+// flushBeforeSteppingBack has the rings emptied into the spool, since what they hold at the step is passed over.
+func (a *agent) flushBeforeSteppingBack() {
+	flushed, timeout := make(chan struct{}), time.After(lastFlushTimeout)
+	select {
+	case a.flushNow <- flushed:
+	default: // no collector runs
+		return
+	}
+	select {
+	case <-flushed:
+	case <-timeout:
+	}
+}
+
+// flushOnRequest serves that until ctx ends.
+func (a *agent) flushOnRequest(ctx context.Context, c *collect.Collector) {
+	for {
+		select {
+		case flushed := <-a.flushNow:
+			_ = c.Flush(ctx) // it fails if the clock has jumped, and the records are then of no true time
+			close(flushed)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
 
 // setAside copies a summary that was stamped by the time at which the clock was set back.
 func (a *shipper) setAside(ctx context.Context, e *spool.Entry, s *format.Summary, distrusted int64) error {

@@ -32,6 +32,9 @@ func (a *agent) fenced() (hosts []string) {
 // updatePage brings up to date all that the host's services are told. Whatever else the fleet has
 // to tell them comes the same way: as a notice on the board, copied to the page here.
 func (a *agent) updatePage(dir *hostdir.Dir) {
+	if a.clock.Offset()-dir.ClockOffset() < -hostdir.FarStep {
+		a.flushBeforeSteppingBack()
+	}
 	dir.SetClockOffset(a.clock.Offset())
 	a.pageClock.Store(&pageClock{now: dir.Now(), setBack: dir.SetBack()})
 	dir.SetWallSkew(a.WallSkew)
