@@ -70,7 +70,7 @@ func (orders Orders) sorted() Orders {
 }
 
 // Confirmed returns those of a recorder's stored orders that it may serve again, given the orders on its board and those
-// that each host obeys. One is confirmed if some host obeys that very order, and none obeys a later one that the recorder
+// that each host obeys. One is confirmed if some host obeys that very order or one that it replaced, and none obeys a later one that the recorder
 // lacks, which may have undone it.
 func Confirmed(stored, served Orders, obeyed map[string]Orders) Orders {
 	held, latestUnknown := map[Order]bool{}, int64(0)
@@ -81,6 +81,9 @@ func Confirmed(stored, served Orders, obeyed map[string]Orders) Orders {
 				latestUnknown = max(latestUnknown, o.Given)
 			}
 		}
+	}
+	for _, later := range stored { // the hosts lost power, or were away, as it was given
+		held[later] = slices.ContainsFunc(stored, func(o Order) bool { return held[o] && o.Key() == later.Key() && o.Given <= later.Given })
 	}
 	return slices.DeleteFunc(slices.Clone(stored), func(o Order) bool { return !held[o] || o.Given < latestUnknown })
 }

@@ -134,3 +134,11 @@ func TestTheShimMatchesAPatternAsTheAgentDoes(t *testing.T) {
 		t.Errorf("only %d matched", matches)
 	}
 }
+
+func TestAHostThatMissedAnOrderDoesNotBringBackTheOneBefore(t *testing.T) {
+	off, auto := mode.Order{Service: "ledger", Host: mode.Any, Mode: mode.Mode(abi.Off), Given: 1}, mode.Order{Service: "ledger", Host: mode.Any, Given: 2}
+	confirmed := mode.Confirmed(mode.Orders{auto, off}, nil, map[string]mode.Orders{"web": {off}})
+	if standing := mode.Remember(confirmed).Standing; !slices.Equal(standing, mode.Orders{auto}) {
+		t.Errorf("%v stands", standing)
+	}
+}

@@ -88,6 +88,8 @@ type agent struct {
 	failureLog failureLog
 	headroom   headroom
 
+	cachedFrames func([]format.Upload, func(format.Upload, []byte) bool) // the cache's Frames, or nil
+
 	incarnation  uint64   // as in a summary
 	predecessors []uint64 // as in a roster.Applicant, until a join succeeds
 	streams      recentUntagged
@@ -157,7 +159,9 @@ func runOnce(ctx context.Context, o Options, move context.CancelCauseFunc) (err 
 		}
 		defer release()
 	}
-	a.cache = a.newCache()
+	if a.cache = a.newCache(); a.cache != nil {
+		a.cachedFrames = a.cache.Frames
+	}
 	defer o.Metrics.Show(a.figures)()
 
 	a.clock = a.newClock()

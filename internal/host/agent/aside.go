@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"math"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -80,10 +81,43 @@ func (a *shipper) setAside(ctx context.Context, e *spool.Entry, s *format.Summar
 		}
 	}
 	summary, err := a.spool.Read(e)
+	if frames := a.setFramesAside(ctx, s); len(frames) > 0 {
+		with := *s
+		with.Uploads = slices.Concat(s.Uploads, frames)
+		summary, err = a.cluster.Wrap(summaryItem(&with))
+	}
 	if err != nil {
 		return err
 	}
 	return a.aside.Add(ctx, spool.Summaries, summary)
+}
+
+// setFramesAside copies the cached frames of a summary's runs, since spare recorders will not have their senders' logs.
+// It leaves half of spool_size to the logs.
+func (a *shipper) setFramesAside(ctx context.Context, s *format.Summary) (copied []format.Upload) {
+	var wanted []format.Upload
+	for _, r := range s.Reports {
+		for _, run := range r.Runs {
+			if slices.ContainsFunc(run.Heard, func(h format.Heard) bool { return h.LastNeeded != 0 }) {
+				wanted = append(wanted, format.Upload{Process: r.ID, First: run.First, Last: run.Last, Frame: run.Frame})
+			}
+		}
+	}
+	if a.cachedFrames == nil || len(wanted) == 0 {
+		return nil
+	}
+	a.cachedFrames(wanted, func(u format.Upload, body []byte) bool {
+		if size, _ := a.aside.Size(); size+int64(len(body)) > int64(a.Config.SpoolSize)/2 {
+			return false
+		}
+		item, err := a.cluster.WrapEncrypted(body)
+		if err != nil || a.aside.Add(ctx, spool.Logs, item) != nil { // the summary then fails too, and says why
+			return false
+		}
+		copied = append(copied, u)
+		return true
+	})
+	return copied
 }
 
 func (a *shipper) openAside(distrusted int64) error {

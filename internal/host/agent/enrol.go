@@ -13,7 +13,6 @@ import (
 
 	"reprise.dev/reprise/internal/host/hostdir"
 	"reprise.dev/reprise/internal/store/client"
-	"reprise.dev/reprise/internal/store/pack"
 	"reprise.dev/reprise/internal/store/roster"
 )
 
@@ -150,7 +149,7 @@ func (a *agent) noteIncarnations() {
 	for _, id := range append(slices.Clip(a.predecessors), a.incarnation) {
 		text += fmt.Sprintln(id)
 	}
-	if err := errors.Join(a.writeFile(a.incarnationsFile(), text), pack.SyncFolder(a.FS, a.Dir)); err != nil {
+	if err := a.writeFile(a.incarnationsFile(), text); err != nil {
 		a.Log.Warn("cannot note this boot in the data folder; if the machine restarts before it has recorded, run `reprise hosts remove`", "error", err)
 	}
 }

@@ -12,7 +12,6 @@ import (
 
 	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/client"
-	"reprise.dev/reprise/internal/store/pack"
 )
 
 // An agent keeps a copy of its cluster's signed ledger of pins, and hands it back to recorders that have another.
@@ -69,5 +68,5 @@ func (a *agent) renewLedger(ctx context.Context, held *api.Label) (*api.Label, e
 	if err != nil {
 		return nil, err
 	}
-	return next, errors.Join(a.writeFile(a.ledgerFile(), string(text)), pack.SyncFolder(a.FS, a.Dir))
+	return next, a.writeFile(a.ledgerFile(), string(text))
 }

@@ -25,7 +25,7 @@ func (a *agent) passOnModes(ctx context.Context, dir *hostdir.Dir) {
 	defer together(ctx, posting)()
 	posted, written := []byte("{}"), mode.Orders(nil)
 	for ctx.Err() == nil {
-		changed, again := a.modes.changed.Next(), (<-chan time.Time)(nil)
+		changed, stored, again := a.modes.changed.Next(), a.modes.written.Next(), (<-chan time.Time)(nil)
 		memory, current := a.modes.read()
 		orders := memory.Standing
 		if current && len(orders) == 0 {
@@ -42,7 +42,8 @@ func (a *agent) passOnModes(ctx context.Context, dir *hostdir.Dir) {
 				obeyed.set(orders)
 				written = orders
 			}
-			if encoded := encode(receipt); err == nil && !bytes.Equal(encoded, posted) {
+			// An order is obeyed at once, and confirmed only once it is stored.
+			if encoded := encode(receipt); err == nil && !bytes.Equal(encoded, posted) && a.modes.wereTried(orders) {
 				now := a.clock.Now()
 				notice := &api.Notice{Key: board.ModeReceipts + a.Host, Value: encoded, Posted: now, Expires: now + lifetime.Microseconds()}
 				go func() { _ = a.cluster.Post(ctx, notice) }() // failing that, the command says that it did not reach us
@@ -55,6 +56,7 @@ func (a *agent) passOnModes(ctx context.Context, dir *hostdir.Dir) {
 		}
 		select {
 		case <-changed:
+		case <-stored:
 		case <-again:
 		case <-ctx.Done():
 		}

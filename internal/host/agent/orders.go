@@ -53,6 +53,25 @@ type heardModes struct {
 	mu      sync.Mutex
 	memory  mode.Memory
 	current bool // some recorder has answered. The stored orders may be out of date, and are not acted on before.
+
+	written signal      // raised when tried changes
+	tried   mode.Orders // the standing orders that are on the disk, or that it has refused
+}
+
+func (h *heardModes) noteTried(standing mode.Orders) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if !slices.Equal(h.tried, standing) {
+		h.tried = standing
+		h.written.Raise()
+	}
+}
+
+// wereTried reports whether some standing orders will outlast a power loss, as far as the disk allows.
+func (h *heardModes) wereTried(standing mode.Orders) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.Equal(h.tried, standing)
 }
 
 func (h *heardModes) hear(served mode.Orders) {
@@ -120,6 +139,7 @@ func (a *agent) storeOrders(ctx context.Context, stored mode.Orders) {
 				retry = time.After(reportEvery)
 			}
 		}
+		a.modes.noteTried(memory.Standing)
 		if last {
 			return
 		}

@@ -9,7 +9,6 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/host/spool"
-	"reprise.dev/reprise/internal/store/pack"
 )
 
 // A renaming has the new names of the chunks that 0.1 left in the spool, by their old ones.
@@ -47,7 +46,7 @@ func (a *agent) loadRenaming() error {
 	if len(pairs) == noted {
 		return nil
 	}
-	return errors.Join(a.writeFile(path, string(pairs)), pack.SyncFolder(a.FS, a.Dir))
+	return a.writeFile(path, string(pairs))
 }
 
 // apply changes the names in a summary, in those fields that 0.1 had.

@@ -13,6 +13,7 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/host/hostdir"
 	"reprise.dev/reprise/internal/store/board"
+	"reprise.dev/reprise/internal/store/pack"
 	"reprise.dev/reprise/internal/store/roster"
 )
 
@@ -96,7 +97,7 @@ func (a *agent) stayOnRoster(ctx context.Context, dir *hostdir.Dir) {
 // hostOf returns the host in a roster.Key.
 func hostOf(key string) string { return key[:max(0, strings.LastIndexByte(key, ' '))] }
 
-// writeFile replaces a file of the data folder as a whole.
+// writeFile replaces a file of the data folder as a whole, and durably.
 func (a *agent) writeFile(path, text string) error {
 	f, err := a.FS.Create(path+".new", vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -106,5 +107,8 @@ func (a *agent) writeFile(path, text string) error {
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	return a.FS.Rename(path+".new", path)
+	if err := a.FS.Rename(path+".new", path); err != nil {
+		return err
+	}
+	return pack.SyncFolder(a.FS, a.Dir)
 }

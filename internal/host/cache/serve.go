@@ -121,7 +121,7 @@ func (c *Cache) answer(ctx context.Context, conn *tls.Conn, crowded func() bool)
 		switch role := config.CallerOf(new(conn.ConnectionState())).Role; {
 		case role == config.RoleRecorder && request.Uploads != nil:
 			_ = r.send(&caches.Reply{Done: true}) // the summaries will show what came of it
-			c.upload(ctx, request.Uploads)
+			c.Frames(request.Uploads, func(u format.Upload, body []byte) bool { return c.Upload(ctx, u, body) })
 			return
 		case role == config.RoleRecorder || request.Uploads != nil:
 			err = errors.New("only a client or its worker may read a payload cache, and only a recorder may ask for uploads")
@@ -140,8 +140,8 @@ func (c *Cache) answer(ctx context.Context, conn *tls.Conn, crowded func() bool)
 	}
 }
 
-// upload hands on those of some frames that are here, until one is refused. The index says what each is a frame of.
-func (c *Cache) upload(ctx context.Context, uploads []format.Upload) {
+// Frames hands on those of some frames that are here, until one is refused. The index says what each is a frame of.
+func (c *Cache) Frames(uploads []format.Upload, take func(u format.Upload, body []byte) bool) {
 	wanted, processes := map[format.Hash]bool{}, map[format.ProcessID]uint64{} // with the first event that is wanted
 	for _, u := range uploads {
 		wanted[u.Frame] = true
@@ -157,7 +157,7 @@ func (c *Cache) upload(ctx context.Context, uploads []format.Upload) {
 	}
 	for _, e := range c.files.find(hasAny, func(e *entry) bool { return wanted[e.Name] && !e.Name.IsZero() }) {
 		body := c.read(&e)
-		if body != nil && !c.Upload(ctx, format.Upload{Process: e.Process, First: e.First, Last: e.Last, Frame: e.Name}, body) {
+		if body != nil && !take(format.Upload{Process: e.Process, First: e.First, Last: e.Last, Frame: e.Name}, body) {
 			return
 		}
 	}
