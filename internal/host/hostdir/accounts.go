@@ -19,9 +19,9 @@ import (
 
 // The pages that the agent allocates are not charged to its caller, so the kernel does not hold that caller
 // to its memory limit. The agent therefore keeps a total for each cgroup that has a limit. Where it can see no such
-// cgroup, it keeps one for the caller's user, and holds that to a fair share.
+// cgroup, it keeps one for the caller's user, and holds that to a fair share, and one for its tenant if the platform gives that a limit.
 
-// An account is a cgroup with a memory limit, or a user.
+// An account is a cgroup or a tenant with a memory limit, or a user.
 type account struct {
 	name  string
 	limit int64 // a cgroup's, or 0 for a user

@@ -30,7 +30,7 @@ func openPod(t *testing.T) pod {
 	p.write("sys/fs/cgroup/pod/memory.max", fmt.Sprintln(podLimit))
 	p.write("sys/fs/cgroup/other/memory.max", fmt.Sprintln(podLimit))
 	p.enter("/pod/a")
-	p.Dir = must.Get(Open("host", Config{Name: "a", Allocates: true, RingSize: abi.MinRingSize, root: p.root}))
+	p.Dir = must.Get(Open("host", Config{Name: "a", Allocates: true, RingSize: abi.MinRingSize, root: p.root, Private: "pods"}))
 	t.Cleanup(func() { must.Do(t, p.Close()) })
 	return p
 }
@@ -108,7 +108,7 @@ func TestACallerThatHasEndedIsGrantedNothing(t *testing.T) {
 	must.Do(t, child.Run())
 	conn := must.Get(listener.AcceptUnix())
 	defer conn.Close()
-	if _, ok := (&allocator{root: "/", ledger: ledger{events: -1, files: map[uint64]*charge{}}}).charge(conn, int(socket.Fd()), 1, 1<<30); ok {
+	if _, ok := (&allocator{root: "/", ledger: ledger{events: -1, files: map[uint64]*charge{}}}).charge(conn, "", int(socket.Fd()), 1, 1<<30); ok {
 		t.Error("its request would be granted")
 	}
 }
@@ -150,5 +150,21 @@ func TestACgroupCannotUseUpTheAgentsWatchesWithSmallFiles(t *testing.T) {
 		if granted != (i < most) && i != most {
 			t.Fatalf("file %d of %d: granted is %v", i, most, granted)
 		}
+	}
+}
+
+func TestATenantWhoseCgroupIsUnseenHasNoMoreAllocatedThanItsAllowance(t *testing.T) {
+	p := openPod(t)
+	p.enter("/../pod")
+	p.LimitTenants(func(Tenant) int64 { return podLimit })
+	take := func(tenant, name string) bool {
+		folder := filepath.Join("pods", tenant, processesFolder)
+		must.Do(t, os.MkdirAll(folder, 0o700))
+		f := must.Get(os.Create(filepath.Join(folder, name)))
+		defer f.Close()
+		return p.take(f)
+	}
+	if first, second, other := take("a", "first"), take("a", "second"), take("b", "third"); !first || second || !other {
+		t.Errorf("its first file was granted: %v; its second: %v; another tenant's: %v", first, second, other)
 	}
 }

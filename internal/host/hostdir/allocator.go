@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -36,6 +37,8 @@ type allocator struct {
 	places   places
 	root     string // where /proc and /sys are
 	ledger   ledger
+
+	tenantLimit atomic.Pointer[func(Tenant) int64] // see LimitTenants
 
 	mu      sync.Mutex
 	pending int64 // the bytes that are being allocated
@@ -119,7 +122,8 @@ func (a *allocator) answer(conn *net.UnixConn) bool {
 }
 
 func (a *allocator) grant(conn *net.UnixConn, fd int, request *abi.Allocation) bool {
-	if request.Count > uint64(len(request.Spans)) || !a.inFolder(fd) {
+	tenant, found := a.holderOf(fd)
+	if request.Count > uint64(len(request.Spans)) || !found {
 		return false
 	}
 	spans := request.Spans[:request.Count]
@@ -136,7 +140,7 @@ func (a *allocator) grant(conn *net.UnixConn, fd int, request *abi.Allocation) b
 	if !ok {
 		return false
 	}
-	done, ok := a.charge(conn, fd, size, free-(pending-size))
+	done, ok := a.charge(conn, tenant, fd, size, free-(pending-size))
 	if !ok {
 		return false
 	}
@@ -153,8 +157,8 @@ func (a *allocator) grant(conn *net.UnixConn, fd int, request *abi.Allocation) b
 	return err == nil
 }
 
-// charge counts a request against its caller's cgroups, or else its user, as ledger.charge does.
-func (a *allocator) charge(conn *net.UnixConn, fd int, size, free int64) (done func(), ok bool) {
+// charge counts a request against its caller's cgroups, or else its user and its tenant, as ledger.charge does.
+func (a *allocator) charge(conn *net.UnixConn, tenant Tenant, fd int, size, free int64) (done func(), ok bool) {
 	raw, err := conn.SyscallConn()
 	if err != nil {
 		return nil, false
@@ -163,6 +167,7 @@ func (a *allocator) charge(conn *net.UnixConn, fd int, size, free int64) (done f
 	find := func(socket uintptr) {
 		if accounts, err = accountsOf(a.root, int(socket)); err == nil && len(accounts) == 0 {
 			accounts, err = accountOfUser(int(socket), free)
+			accounts = append(accounts, a.accountOfTenant(tenant)...)
 		}
 	}
 	if raw.Control(find) != nil || err != nil {
@@ -171,25 +176,45 @@ func (a *allocator) charge(conn *net.UnixConn, fd int, size, free int64) (done f
 	return a.ledger.charge(fd, size, accounts)
 }
 
-// inFolder reports whether fd is a regular file of a process or a binary. The agent's rights would
+// accountOfTenant returns that of a tenant whose memory limit is known, or none.
+func (a *allocator) accountOfTenant(t Tenant) []account {
+	if limitOf := a.tenantLimit.Load(); limitOf != nil && t != "" {
+		if limit := (*limitOf)(t); limit > 0 {
+			return []account{{name: "tenant " + string(t), limit: limit}}
+		}
+	}
+	return nil
+}
+
+// LimitTenants has the agent go by the memory limits that a platform knows, where it cannot see a service's cgroup.
+// LimitOf returns 0 for none.
+func (d *Dir) LimitTenants(limitOf func(Tenant) int64) {
+	if d.allocator != nil {
+		d.allocator.tenantLimit.Store(&limitOf)
+	}
+}
+
+// holderOf returns the tenant in whose folders fd is, if it is a regular file of a process or a binary. The agent's rights would
 // otherwise take any file on that device past its owner's quota, or one that the agent can never remove.
-func (a *allocator) inFolder(fd int) bool {
+func (a *allocator) holderOf(fd int) (_ Tenant, found bool) {
 	for range 2 { // a ring is renamed once
 		// The file may have been opened under another mount, so only its own name tells.
 		link, err := os.Readlink(fmt.Sprintf("/proc/self/fd/%d", fd))
 		if err != nil {
-			return false
+			return "", false
 		}
-		folders, _ := a.places.paths() // a file in one that is not listed is refused
-		for _, folder := range folders {
-			var named, sent unix.Stat_t
-			if unix.Lstat(filepath.Join(folder, filepath.Base(link)), &named) == nil && unix.Fstat(fd, &sent) == nil &&
-				named.Dev == sent.Dev && named.Ino == sent.Ino {
-				return sent.Mode&unix.S_IFMT == unix.S_IFREG && sent.Mode&(unix.S_ISUID|unix.S_ISGID) == 0
+		tenants, _ := a.places.tenants() // a file of one that is not listed is refused
+		for _, t := range tenants {
+			for _, folder := range tenantFolders {
+				var named, sent unix.Stat_t
+				if unix.Lstat(filepath.Join(a.places.path(t, folder), filepath.Base(link)), &named) == nil && unix.Fstat(fd, &sent) == nil &&
+					named.Dev == sent.Dev && named.Ino == sent.Ino {
+					return t, sent.Mode&unix.S_IFMT == unix.S_IFREG && sent.Mode&(unix.S_ISUID|unix.S_ISGID) == 0
+				}
 			}
 		}
 	}
-	return false
+	return "", false
 }
 
 // room returns the least of what is free on the file system of fd, in the machine's memory and under the agent's limit.

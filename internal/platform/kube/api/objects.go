@@ -75,6 +75,7 @@ type Container struct {
 	Name            string
 	Env             []struct{ Name, Value string }
 	VolumeMounts    []struct{ MountPath string }
+	Resources       struct{ Limits struct{ Memory string } }
 	SecurityContext *SecurityContext
 	Lifecycle       struct{ PostStart *struct{} }
 }

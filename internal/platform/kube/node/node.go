@@ -11,6 +11,8 @@ import (
 	"net/netip"
 	"net/url"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -19,6 +21,7 @@ import (
 	"reprise.dev/reprise/internal/host/inventory"
 	"reprise.dev/reprise/internal/platform/kube"
 	"reprise.dev/reprise/internal/platform/kube/api"
+	"reprise.dev/reprise/internal/quantity"
 	"reprise.dev/reprise/internal/store/client"
 )
 
@@ -123,6 +126,7 @@ func (n *Node) List(since time.Time) inventory.Listing {
 
 // Tend reports each pod that is not recorded in an Event, and removes the folders of deleted pods, until ctx ends.
 func (n *Node) Tend(ctx context.Context, dir *hostdir.Dir) {
+	dir.LimitTenants(func(t hostdir.Tenant) int64 { return memoryLimit(n.pods.All(), t) })
 	reported := map[api.UID]bool{}
 	for client.Sleep(ctx, tendEvery) {
 		pods, rings := n.pods.All(), dir.RingSightings()
@@ -139,6 +143,24 @@ func (n *Node) Tend(ctx context.Context, dir *hostdir.Dir) {
 			n.log.Warn("cannot report or tidy up after the node's pods", "error", err)
 		}
 	}
+}
+
+// memoryLimit returns that of a tenant's recorded container, in bytes. It is 0 if there is none, or the pod is not known yet.
+func memoryLimit(pods []api.Pod, t hostdir.Tenant) int64 {
+	i := slices.IndexFunc(pods, func(p api.Pod) bool { return hostdir.Tenant(p.UID) == t })
+	if i < 0 {
+		return 0
+	}
+	text := kube.MainContainer(pods[i]).Resources.Limits.Memory
+	if thousandths, fractional := strings.CutSuffix(text, "m"); fractional { // as the API server writes 0.1Gi
+		count, _ := strconv.ParseInt(thousandths, 10, 64)
+		return count / 1000
+	}
+	if bytes, err := strconv.ParseFloat(text, 64); err == nil {
+		return int64(min(bytes, 1<<50))
+	}
+	bytes, _ := quantity.Size(text + "B") // one in petabytes is no limit
+	return min(bytes, 1<<50)
 }
 
 func includes(pods []api.Pod, t hostdir.Tenant) bool {
