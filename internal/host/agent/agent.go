@@ -102,7 +102,7 @@ type agent struct {
 	distrusted int64              // that promise, if it was far ahead
 	lost       string             // the reason for a loss of data, to be set on the next summary that is shipped
 	doubting   time.Time          // since when a majority has lacked a chunk that was shipped
-	flushNow   chan chan struct{} // asks the collector for a flush, after which it closes the channel that it was sent
+	flushNow   chan chan struct{} // as in a collect.Config
 	chunksLost chan struct{}      // tells the collector that what it stored before cannot be relied on
 
 	shipped      atomic.Int64 // the Time of the last summary that this run has shipped
@@ -282,7 +282,7 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 			Host: a.Host, Cluster: a.Cluster, Incarnation: a.incarnation,
 			Every: a.Config.CutEvery, Last: a.sink.last(), Joined: joined, Heard: a.clock.Heard, Retain: a.spool.Retain,
 			Clocks: a.clock.Report, Monotonic: a.clock.Monotonic, Untagged: untagged, Addresses: a.allAddresses, Translator: translator, Cache: frames, Splicer: a.newSplicer(),
-			Inventory: a.countedInventory(),
+			Inventory: a.countedInventory(), FlushNow: a.flushNow,
 		})
 		if err != nil {
 			return err
@@ -300,7 +300,6 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 func (a *agent) collect(ctx context.Context, c *collect.Collector) error {
 	running, replace := context.WithCancel(ctx)
 	defer replace()
-	defer together(ctx, func(ctx context.Context) { a.flushOnRequest(ctx, c) })()
 	go func() {
 		select {
 		case <-a.chunksLost:

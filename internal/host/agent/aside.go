@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/host/collect"
 	"reprise.dev/reprise/internal/host/spool"
 	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/pack"
@@ -41,25 +40,12 @@ func (a *agent) flushBeforeSteppingBack() {
 	flushed, timeout := make(chan struct{}), time.After(lastFlushTimeout)
 	select {
 	case a.flushNow <- flushed:
-	default: // no collector runs
+	case <-timeout:
 		return
 	}
 	select {
 	case <-flushed:
 	case <-timeout:
-	}
-}
-
-// flushOnRequest serves that until ctx ends.
-func (a *agent) flushOnRequest(ctx context.Context, c *collect.Collector) {
-	for {
-		select {
-		case flushed := <-a.flushNow:
-			_ = c.Flush(ctx) // it fails if the clock has jumped, and the records are then of no true time
-			close(flushed)
-		case <-ctx.Done():
-			return
-		}
 	}
 }
 

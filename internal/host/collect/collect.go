@@ -40,6 +40,9 @@ type Config struct {
 	// Every is the time between flushes, 2 s by default. A ring that is filling brings one on.
 	Every time.Duration
 
+	// FlushNow, if not nil, asks Run for a flush. It closes the channel that it was sent once that has succeeded or failed.
+	FlushNow <-chan chan struct{}
+
 	// WriterWait, if not 0, is how long Drain waits for images that are still being written. Time that
 	// is spent storing others does not count.
 	WriterWait time.Duration
@@ -151,6 +154,9 @@ func (c *Collector) Run(ctx context.Context) error {
 		case <-ctx.Done():
 		case <-beat.After(period):
 		case <-c.alarm(next):
+		case flushed := <-c.config.FlushNow:
+			_ = c.Flush(ctx) // the next does its work, and reports the failure
+			close(flushed)
 		}
 	}
 	return nil
