@@ -1,8 +1,8 @@
 # What a pin must keep, and what "held" means
 
-**The problem.** A pin kept the summaries within 17 minutes of its time, and `pin list` said "held" if the pin's item was stored. Three things that a pull reads can lie elsewhere: an inventory's late statement, the exchanges that end a silence, and a group that has left the config. Each made a pinned window unpullable while it was listed as held.
+**The problem.** A pin kept the summaries within 17 minutes of its time, and `pin list` said "held" if the pin's item was stored. Four things that a pull reads can lie elsewhere: an inventory's late statement, the exchanges that end a silence, a dead host's last summary, and a group that has left the config. Each made a pinned window unpullable while it was listed as held.
 
-**The invariant.** A pin is held just if the check that a pull makes passes, and the sweeper keeps all that such a pull reads. `TestAPinIsHeldJustIfItPullsAsItFirstDid` pulls each pin, lets everything else expire, and compares the list, the pull and its chunks. It pulls by process, since a stored seal hides both of the sweeper's bugs.
+**The invariant.** A pin is held just if the check that a pull makes passes, and the sweeper keeps all that such a pull reads. `TestAPinIsHeldJustIfItPullsAsItFirstDid` pulls each pin, lets everything else expire, and compares the list, the pull and its chunks. It pulls by process, since a stored seal hides the sweeper's bugs.
 
 ## The end of a silence
 

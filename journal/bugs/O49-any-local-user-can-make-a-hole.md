@@ -11,4 +11,6 @@ State: open
 **Tried.** The rule of [O13](O13-service-users-hides-a-service.md), that a process counts if it may use the folder, would need no option. As the default it gives K3's false seal, under `--inventory self`: the service and the stranger run the same process, and want opposite answers.
 To refuse to start without a choice would stop every existing agent at its upgrade. [The other designs](N-any-user-can-prevent-seals.md) fail too. So the default stays a refusal, and `--service-users` lifts it.
 
+To believe such a claim only under `--inventory self` was considered, since the other inventories list the services. But they list main processes. A listed unit may start a second program as a user with no rights, and only its claim shows that. Its cgroup would tell it from a stranger, but a short one has ended before that can be read. So the rule would trade a refusal for a false seal.
+
 **Test.** `TestKnownIssueAnyLocalUserCanMakeAHole` in `test/conformance`.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/host/agent"
 	"reprise.dev/reprise/internal/host/hostdir/hostdirtest"
 	"reprise.dev/reprise/internal/host/inventory"
@@ -47,8 +48,8 @@ func TestAPinIsHeldJustIfItPullsAsItFirstDid(t *testing.T) {
 
 func (s *site) runPins() {
 	p := new(platform)
-	s.inventory, s.kernel, s.only = p, 2, seal.Selection{"*"}
-	faults := []func(){func() { s.silencePlatform(p) }, s.cutOffForLong}
+	s.inventory, s.kernel, s.only = p, 2, seal.Selection{"service*", "writer*"}
+	faults := []func(){func() { s.silencePlatform(p) }, s.cutOffForLong, s.loseHostEarlier}
 	s.dice.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
 	s.recorders.StartAll()
 	s.startAgent()
@@ -155,6 +156,26 @@ func (s *site) cutOffForLong() {
 	stop(nil)
 	time.Sleep(10 * time.Second)
 	s.sealed(times)
+}
+
+// loseHostEarlier has a host die long before some time, and be removed after it. Only its last summary says what it ran.
+func (s *site) loseHostEarlier() {
+	o := agent.Options{Host: "lost", Dir: s.recorders.Dir("lost"), HostDir: s.recorders.Dir("lost-boot"), Hardware: "a third machine", Kernel: 4}
+	stop := s.runAgent(o, new(atomic.Bool))
+	s.lastProcess++
+	bystander := hostdirtest.BornAs(s, o.HostDir, "bystander", s.lastProcess, s.hostClock)
+	bystander.Add(abi.Record{Kind: abi.Start, Data: []byte("bystander")})
+	bystander.Checkpoint()
+	time.Sleep(5 * time.Second)
+	stop(config.ErrReloading)
+	s.stop()
+	time.Sleep(beyondMargin + s.upTo(time.Hour))
+	s.recorders.StartAll()
+	s.startAgent()
+	s.pin(s.sealed(s.work()))
+	time.Sleep(10 * time.Second)
+	must.Get(s.recorders.Dial(config.RoleClient).Cluster("us").Remove(s.Context(), o.Host))
+	time.Sleep(5 * time.Second)
 }
 
 // removeGroup drains the group that has all the pins' data, and takes it out.

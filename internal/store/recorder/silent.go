@@ -5,6 +5,7 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/retention"
 )
 
 // silentStreams tells the sweeper what a host may still need that has shipped nothing since the horizon.
@@ -67,4 +68,20 @@ func (ss silentStreams) keeps(summary *format.Summary) (names []format.Hash) {
 		}
 	}
 	return names
+}
+
+// lastOfRemoved returns the Time of the last summary of each host that had fallen silent by some pinned time, and has
+// since been removed. Without it, a pull of other processes must allow for that host having run any of them.
+func (s *sweeper) lastOfRemoved(published seal.Manifest) map[string]int64 {
+	lasts := map[string]int64{}
+	for host, stored := range published.Stored {
+		member, _ := published.Roster.Latest(host)
+		removal := published.Removal(member)
+		// A reader looks for the hosts that were removed within two run-ups of its evidence.
+		needs := func(p retention.Pin) bool { return stored <= p.To && removal.After >= p.From-3*s.margins[p.Key()] }
+		if removal.After != 0 && !removal.Left && slices.ContainsFunc(s.pins, needs) {
+			lasts[host] = stored
+		}
+	}
+	return lasts
 }

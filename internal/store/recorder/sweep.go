@@ -49,6 +49,7 @@ type sweeper struct {
 	pins    []retention.Pin
 	margins map[retention.Key]int64 // each pin's own, since it may be of a time with longer epochs
 	silent  silentStreams
+	removed map[string]int64 // see lastOfRemoved
 	heard   exchangeTimes
 	closing seal.Stretches  // its summaries close the cuts of pinned time
 	pinned  map[api.ID]bool // for a pin, or for a silent stream
@@ -133,6 +134,7 @@ func (s *sweeper) turn(ctx context.Context) error {
 			return err
 		}
 	}
+	s.removed = s.lastOfRemoved(published)
 	if err := s.mark(kept.Horizon); err != nil {
 		return err
 	}
@@ -398,7 +400,7 @@ func (s *sweeper) neededUntil(r disk.Resident, written int64) (int64, error) {
 		if s.notePinned(api.ID(l.Id), summary); s.pinned[api.ID(l.Id)] { // it came after this turn's marking
 			return forever, nil
 		}
-		if s.silent.endsWith(summary) {
+		if last, removed := s.removed[summary.Host]; removed && summary.Time == last || s.silent.endsWith(summary) {
 			return forever, nil
 		}
 		_, to := summary.Extent()
