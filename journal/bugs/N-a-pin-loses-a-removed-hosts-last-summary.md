@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** A host's last summary says which processes it ran. It was kept only while the host was on the roster.
 
-**Fix.** A pin keeps that of each removed host which a verdict on its time would look for.
+**Fix.** A pin keeps that of each removed host which a verdict on its time would look for. A verdict also looks for it in the archive, which it did not.
 
 **Test.** `TestAPinIsHeldJustIfItPullsAsItFirstDid` in `test/deletion`.
 

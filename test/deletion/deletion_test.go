@@ -85,6 +85,7 @@ type span struct {
 	seal.Stretch
 	chunks []format.Hash
 	pinned bool
+	lacks  string // a host that is absent from it
 }
 
 // work runs one process from its birth to its exit, and returns its time.

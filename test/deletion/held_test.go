@@ -11,6 +11,7 @@ import (
 	"reprise.dev/reprise/internal/host/agent"
 	"reprise.dev/reprise/internal/host/hostdir/hostdirtest"
 	"reprise.dev/reprise/internal/host/inventory"
+	"reprise.dev/reprise/internal/hostid"
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/shim/abi"
@@ -90,6 +91,9 @@ func (s *site) checkPins(wantHeld bool) {
 		chunks, err := s.pull(sealed.Stretch, 0)
 		pulls := err == nil && slices.Equal(chunks, sealed.chunks)
 		held := len(p.Clusters) == len(s.recorders.Config.Clusters[0].AllGroups())
+		if sealed.lacks != "" { // it never pulled whole, and must be listed as held without that host
+			held = p.Problem == nil && slices.Equal(p.Awaited, []hostid.ID{{Cluster: "us", Name: sealed.lacks}})
+		}
 		if pulls != wantHeld || held != wantHeld {
 			s.Errorf("the pin is %+v; it had %d chunks, and a pull gives %d: %v", p, len(sealed.chunks), len(chunks), err)
 		}
@@ -172,7 +176,9 @@ func (s *site) loseHostEarlier() {
 	time.Sleep(beyondMargin + s.upTo(time.Hour))
 	s.recorders.StartAll()
 	s.startAgent()
-	s.pin(s.sealed(s.work()))
+	sealed := s.sealed(s.work())
+	sealed.lacks = o.Host
+	s.pin(sealed)
 	time.Sleep(10 * time.Second)
 	must.Get(s.recorders.Dial(config.RoleClient).Cluster("us").Remove(s.Context(), o.Host))
 	time.Sleep(5 * time.Second)

@@ -188,15 +188,25 @@ func (c *Catalog) lastSummaries(ctx context.Context, v *view, hosts []hostid.ID)
 	defer cancel()
 	last := make([][]*format.Summary, len(c.groups))
 	c.eachGroup(func(i int, cluster *client.Cluster) {
+		seen := map[format.Hash]bool{}
 		for _, host := range hosts {
 			stored := v.manifests[c.clusterOf(i)].Stored[host.Name]
-			if host.Cluster != cluster.Main().Name || stored == 0 || v.failures[i] != nil {
+			if host.Cluster != cluster.Main().Name || stored == 0 {
 				continue
 			}
-			entries, _, _ := cluster.Skim(ctx, client.TopicSummaries, stored, stored, 0, func(client.ID) bool { return false })
+			var entries []client.Entry
+			if v.failures[i] == nil {
+				entries, _, _ = cluster.Skim(ctx, client.TopicSummaries, stored, stored, 0, func(client.ID) bool { return false })
+			}
+			if copied := &v.copies[i]; copied.Turn > 0 && (copied.isRead() || stored < copied.horizon) {
+				items, _ := c.archives[i].Summaries(ctx, stored, stored) // one that fails has none
+				for _, it := range items {
+					entries = append(entries, client.Entry{Summary: it.Summary})
+				}
+			}
 			for _, e := range entries {
-				if s, err := format.ParseSummary(e.Summary); err == nil && s.HostID() == host {
-					last[i] = append(last[i], s)
+				if s, err := format.ParseSummary(e.Summary); err == nil && s.HostID() == host && !seen[format.Sum(e.Summary)] {
+					last[i], seen[format.Sum(e.Summary)] = append(last[i], s), true
 				}
 			}
 		}
