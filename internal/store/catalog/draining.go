@@ -70,7 +70,7 @@ func (c *Catalog) needsOf(ctx context.Context, v *view, i int) (Draining, error)
 	if !stored {
 		return d, nil
 	}
-	if copied := v.copies[i]; copied.Through >= held.To && len(copied.Gaps) == 0 {
+	if v.copies[i].Through >= held.To { // what is in its gaps is not on the recorders either
 		return d, nil
 	}
 	held = c.needingGroup(held)
