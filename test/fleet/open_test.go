@@ -29,14 +29,6 @@ func (s story) pulledAgain() story {
 	return s
 }
 
-// hasCheckpoint reports whether any process took one while the story lasted.
-func (s story) hasCheckpoint() bool {
-	s.Helper()
-	return slices.ContainsFunc(list[mention](s.fleet, s.ok("events", s.whole.path, "--kind", "checkpoint")), func(c mention) bool {
-		return !c.Time.Before(s.during.From) && !c.Time.After(s.during.To)
-	})
-}
-
 // answers runs a command on a window, and returns its JSON without what the command cost.
 func (f *fleet) answers(command, dir string, args ...string) []map[string]any {
 	f.Helper()
@@ -53,13 +45,7 @@ func TestAnOpenedWindowAnswersAsAPulledOne(t *testing.T) {
 	t.Parallel()
 	f := larkspur(t, 12, "outgrow_after: 0s")
 	f.pull(next(2 * blur))
-	// A trace on an opened window can doubt more calls if a checkpoint divides their request, which is a known issue.
-	var s story
-	f.eventually("a story lies within one epoch", func() bool {
-		s = f.newStory()
-		return !s.hasCheckpoint()
-	})
-	s = s.pulledAgain()
+	s := f.newStory().pulledAgain()
 	sent := s.mentions[slices.IndexFunc(s.mentions, func(m mention) bool { return m.DeliveredAt != "" })]
 	last := s.mentions[len(s.mentions)-1]
 

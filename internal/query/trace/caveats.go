@@ -112,6 +112,9 @@ func (b *builder) addCaveatsOfUnowned(n *node, s *Span) {
 // addCaveatsOfRequest says what is not known of the calls that a process made for a request or a record.
 func (b *builder) addCaveatsOfRequest(n *node, s *Span) {
 	l, from, to := n.life, n.first().Time, n.end()
+	if n.mayMeetEarlierRequests() {
+		b.want(l.process, l.segments[0].From-transit, l.segments[0].From, false)
+	}
 	if s.Unanswered {
 		b.lacks(s.ID, fmt.Sprintf("%s has no reply to %s in the window, and may have done more for it", s.Process, s.Method))
 	}
@@ -154,6 +157,16 @@ func (b *builder) doubts(span, why string, nodes []*node, most int) {
 	if len(nodes) > 0 {
 		b.trace.Uncertain = append(b.trace.Uncertain, Caveat{Span: span, Why: why, Events: slices.Compact(events)})
 	}
+}
+
+// mayMeetEarlierRequests reports whether requests that came before a span's life may have been at work beside it. Their calls
+// would pass for nobody's, or for this one's, so the trace would depend on which segments happen to have been read.
+func (n *node) mayMeetEarlierRequests() bool {
+	l := n.life
+	outlasts := func(other *node) bool {
+		return other.last().Seq > n.first().Seq
+	}
+	return l.segments[0].First > 0 && (n.first().Time-l.segments[0].From < hindsight || slices.ContainsFunc(l.headless, outlasts))
 }
 
 // isFollowed reports whether a goroutine was seen to begin working for a consumer's record.

@@ -31,6 +31,7 @@ type life struct {
 	hangUps  map[uint64]bool // the reads that found the end of a stream of messages
 	unowned  []*node         // the calls that are likely to be no request's
 	unproved []*node         // those that are likely to be some request's, with no proof
+	headless []*node         // the requests that came before it
 	held     map[uint64]bool // the identities of the records that a client library has yet to hand to the service
 }
 
@@ -88,6 +89,9 @@ func (l *life) attribute(notes iter.Seq[abi.Note]) {
 	for _, n := range l.nodes {
 		for _, e := range slices.Concat(n.events, n.marks) {
 			l.nodesOf[e.Seq] = append(l.nodesOf[e.Seq], n)
+		}
+		if n.kind == Server && n.isHeadless() {
+			l.headless = append(l.headless, n)
 		}
 		if n.identity == 0 {
 			n.identity = n.first().Seq
