@@ -43,6 +43,10 @@ func TestLarkspurOnKubernetes(t *testing.T) {
 			c.helm("upgrade", "--set", "keys.trusted=2,config.keep_for=48h")
 			c.awaitReprise(3)
 		})
+		_, err := try(values, "helm", "upgrade", "reprise", c.file("reprise-"+version+".tgz"), "-n", "reprise", "-f", "-", "--set", "keys.trusted=2")
+		if err == nil || !strings.Contains(err.Error(), "config.keep_for") {
+			c.Fatalf("an upgrade that forgets keep_for gives %v", err)
+		}
 		allRecorded := c.optInTheLastWorkload()
 		incident := c.bookTwice()
 		customers := stopCustomers()

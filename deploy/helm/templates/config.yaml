@@ -1,3 +1,10 @@
+{{- /* An upgrade with any --set forgets the earlier values. Going back to these defaults would delete data, or lift revocations. */}}
+{{- $running := dig "data" "config.yaml" "" (lookup "v1" "ConfigMap" .Release.Namespace "reprise") | fromYaml }}
+{{- range list "keep_for" "archive" "revoked" }}
+{{- if and (get $running .) (not (hasKey $.Values.config .)) }}
+{{- fail (printf "the running config sets %s, and these values leave it out; give config.%s, or use --reset-then-reuse-values" . .) }}
+{{- end }}
+{{- end -}}
 apiVersion: v1
 kind: ConfigMap
 metadata: {name: reprise, namespace: {{ .Release.Namespace }}}
