@@ -115,9 +115,11 @@ func question(t *testing.T, r reprise, window string) answers {
 
 // kept is the content of answers.json.
 type kept struct {
-	From    time.Time `json:"from"`
-	To      time.Time `json:"to"`
-	Answers answers   `json:"answers"`
+	From time.Time `json:"from"`
+	To   time.Time `json:"to"`
+	// Epoch is its checkpoint_every, or 0 for 3 s.
+	Epoch   time.Duration `json:"epoch_ns,omitempty"`
+	Answers answers       `json:"answers"`
 }
 
 func (k kept) span() []string {

@@ -19,8 +19,8 @@ import (
 // s3Account is the S3 server's only account, for it and for everything that calls it.
 var s3Account = []string{"AWS_ACCESS_KEY_ID=shop", "AWS_SECRET_ACCESS_KEY=shop", "ROOT_ACCESS_KEY=shop", "ROOT_SECRET_KEY=shop"}
 
-// archiveLayouts are the releases whose archives are kept. Those of 0.2 to 0.4 have the layout of 0.5.
-var archiveLayouts = map[string]struct{ signed bool }{"0.1.0": {signed: false}, "0.5.0": {signed: true}, "0.6.0": {signed: true}}
+// archiveLayouts are the releases whose archives are kept. Those of 0.2 to 0.4 have the layout of 0.5, and 0.7 that of 0.8.
+var archiveLayouts = map[string]struct{ signed bool }{"0.1.0": {signed: false}, "0.5.0": {signed: true}, "0.6.0": {signed: true}, "0.8.0": {signed: true}}
 
 func TestAnArchiveGivesTheWindowThatItsReleaseGave(t *testing.T) {
 	t.Parallel()
@@ -29,7 +29,7 @@ func TestAnArchiveGivesTheWindowThatItsReleaseGave(t *testing.T) {
 			t.Parallel()
 			folder := filepath.Join("testdata", release)
 			k, dir := readKept(t, folder), extract(t, filepath.Join(folder, "archive.tar.zst"))
-			config := writeConfig(t, dir, serveBucket(t, dir)) // no recorder runs
+			config := k.writeConfig(t, dir, serveBucket(t, dir)) // no recorder runs
 			window := filepath.Join(dir, "window")
 			pull := append([]string{"pull", config, "-o", window}, k.span()...)
 			if !layout.signed {
@@ -59,7 +59,7 @@ func TestKeepAnArchive(t *testing.T) {
 	folder := r.folder(t)
 	k, dir := readKept(t, folder), extract(t, filepath.Join(folder, "recorder.tar.zst"))
 	t.Run("copy", func(t *testing.T) {
-		config := writeConfig(t, dir, serveBucket(t, dir))
+		config := k.writeConfig(t, dir, serveBucket(t, dir))
 		startRecorder(t, r, dir, config, k.To.Add(time.Hour))
 		await(t, "the archive is copied", func() bool {
 			var status struct {

@@ -22,7 +22,7 @@ func TestAChunkWithNoCopyCostsOnlyWhatNeedsIt(t *testing.T) {
 	const folder = "testdata/0.5.0"
 	dir, k := extract(t, filepath.Join(folder, "recorder.tar.zst")), readKept(t, folder)
 	destroyLastLog(t, filepath.Join(dir, "data"), k.To)
-	config := writeConfig(t, dir, "")
+	config := k.writeConfig(t, dir, "")
 	startRecorder(t, current, dir, config, k.To.Add(time.Hour))
 
 	window := filepath.Join(dir, "window")

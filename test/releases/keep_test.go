@@ -19,8 +19,11 @@ import (
 
 var keep = flag.String("keep", "", "a release's binary, with which to make that release's folder in testdata")
 
+// epoch is the topology's, and the shortest whose plans are stored.
+const epoch = 10 * time.Second
+
 const topology = `
-checkpoint_every: 3s
+checkpoint_every: 10s
 clusters: [{name: us, recorders: 1}]
 hosts: [{name: front, cluster: us, clock_offset: -50ms}, {name: back, cluster: us}]
 processes:
@@ -52,11 +55,11 @@ func TestKeepARelease(t *testing.T) {
 	config := "--config=" + path("fleet/config.yaml")
 	ask[any](t, r, "up", path("topology.yaml"), "--dir", path("fleet"))
 	defer ask[any](t, r, "down", "--dir", path("fleet"))
-	time.Sleep(3 * time.Second) // these two sleeps choose the window
-	k := kept{From: time.Now().UTC().Truncate(time.Millisecond)}
+	time.Sleep(time.Until(time.Now().Truncate(epoch).Add(2*epoch - 2*time.Second))) // so the window has a checkpoint
+	k := kept{From: time.Now().UTC().Truncate(time.Millisecond), Epoch: epoch}
 	k.To = k.From.Add(4 * time.Second)
 	ask[any](t, r, "fault", "apply", path("faults.yaml"), config)
-	time.Sleep(time.Until(k.To) + 2*time.Second)
+	time.Sleep(time.Until(k.To) + 3*epoch) // and this one lets the recorder store the plans of its epochs
 	ask[any](t, r, append([]string{"pull", config, "--wait", "60s", "-o", path("window")}, k.span()...)...)
 	ask[any](t, r, append([]string{"pin", "add", "kept", config}, k.span()...)...)
 	ask[any](t, r, "down", "--dir", path("fleet"))

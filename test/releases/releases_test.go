@@ -2,6 +2,7 @@ package releases
 
 import (
 	"archive/tar"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -61,11 +62,16 @@ func TestAWindowGivesTheAnswersThatItsReleaseGave(t *testing.T) {
 
 func TestARecordersDataGivesTheWindowThatItsReleaseGave(t *testing.T) {
 	eachRelease(t, "recorder.tar.zst", func(t *testing.T, dir string, k kept) {
-		config := writeConfig(t, dir, "")
+		config := k.writeConfig(t, dir, "")
 		startRecorder(t, current, dir, config, k.To.Add(time.Hour))
 		window := filepath.Join(dir, "window")
 		ask[any](t, current, append([]string{"pull", config, "--wait", "2m", "-o", window}, k.span()...)...)
 		k.expect(t, current, window)
+		if k.Epoch != 0 { // it may have stored plans, which only an opened window uses
+			opened := filepath.Join(dir, "opened")
+			ask[any](t, current, append([]string{"open", config, "--wait", "2m", "-o", opened}, k.span()...)...)
+			k.expect(t, current, opened)
+		}
 
 		type span struct {
 			From, To    time.Time
@@ -95,10 +101,10 @@ func freeAddress(t *testing.T) string {
 }
 
 // writeConfig writes the config of a kept fleet, with some more settings, and returns the flag that names it.
-func writeConfig(t *testing.T, dir, more string) string {
+func (k kept) writeConfig(t *testing.T, dir, more string) string {
 	path := filepath.Join(dir, "config.yaml")
-	settings := "checkpoint_every: 3s\nkeys: keys\nclusters: [{name: us, recorders: [{name: %s, address: %q}]}]\n%s\n"
-	must.Do(t, os.WriteFile(path, fmt.Appendf(nil, settings, recorderName, freeAddress(t), more), 0o644))
+	settings := "checkpoint_every: %v\nkeys: keys\nclusters: [{name: us, recorders: [{name: %s, address: %q}]}]\n%s\n"
+	must.Do(t, os.WriteFile(path, fmt.Appendf(nil, settings, cmp.Or(k.Epoch, 3*time.Second), recorderName, freeAddress(t), more), 0o644))
 	return "--config=" + path
 }
 
