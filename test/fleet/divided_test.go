@@ -26,7 +26,9 @@ func TestATraceDoubtsTheSameCallsWhereACheckpointDividesAnotherRequest(t *testin
 			mentions := list[mention](f, f.ok("find", s.whole.path, shipment))
 			for _, m := range mentions {
 				first := mentions[slices.IndexFunc(mentions, func(other mention) bool { return other.Process == m.Process })]
-				divides := func(c mention) bool { return c.Process == m.Process && c.Time.After(first.Time) && c.Time.Before(m.Time) }
+				divides := func(c mention) bool {
+					return c.Process == m.Process && c.Time.After(first.Time) && c.Time.Before(m.Time)
+				}
 				if m.Kind == "deliver" && slices.ContainsFunc(checkpoints, divides) {
 					followers = append(followers, m)
 				}
