@@ -19,7 +19,8 @@ These are the thresholds and rare cases behind [faults.md](../../docs/faults.md)
 | HTTP or gRPC [with a header](../../docs/links.md#the-header), through NAT, a proxy or a firewall | Fires, on the messages that are sent once `apply` has returned. A partition also holds the rest of a body that is under way. A proxy's cache still answers. |
 | Anything else through those, such as a message whose head is too large for a tag, or to [a listener with no tags](../../docs/exactness.md#what-is-seen-of-a-message) | Cannot fire, since the receiver takes the sender for `outside`. Add that to `from` to reach it. |
 
-So a fault can spare a message only if its sender knew no receiver, and its receiver knew no sender. Agents report both halves of all such traffic, for the last 10 s.
+On a direct connection, first bytes wait up to 2 s for a Hello that is due. If it comes only after them, the fault has `FAILED`.
+Otherwise a fault can spare a message only if its sender knew no receiver, and its receiver knew no sender. Agents report both halves of all such traffic, for the last 10 s.
 
 | The processes that a fault names have | `fault apply` | If that begins later |
 |---|---|---|

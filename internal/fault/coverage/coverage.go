@@ -107,6 +107,11 @@ func Unnamed(process string) fault.Finding {
 	return fault.Finding{Unknown: fmt.Sprintf("%q got a message from a recorded process that had not heard of the fault, and whose name it could not find; the fault spared that", process)}
 }
 
+// Ungreeted is the finding for a fault that has spared some bytes, since every tag that named their sender was lost or late.
+func Ungreeted(process string) fault.Finding {
+	return fault.Finding{Failed: fmt.Sprintf("%q read from a connection before it was told of its sender, as when a link loses packets; the fault spared that", process)}
+}
+
 // Uncounted is the finding for a fault with an nth that has spared a process, which might otherwise have suffered it twice.
 func Uncounted(process string) fault.Finding {
 	return fault.Finding{Failed: fmt.Sprintf("%q started after the fault began, on a host that has no count for it, so nth cannot be kept; apply the fault again", process)}

@@ -42,6 +42,9 @@ func (p *planner) review(ctx context.Context) {
 		if i := slices.IndexFunc(parties(), func(p party) bool { return p.uncounted == o.ID }); i >= 0 {
 			found = found.Or(coverage.Uncounted(string(parties()[i].Name.Text())))
 		}
+		if i := slices.IndexFunc(parties(), func(p party) bool { return p.ungreeted == o.ID }); i >= 0 {
+			found = found.Or(coverage.Ungreeted(string(parties()[i].Name.Text())))
+		}
 		missedName := func(p party) bool {
 			return rule.Start <= p.unnamed && p.unnamed < rule.Until && faultmatch.NamesSender(&rule) && faultmatch.Concerns(&rule, &p.Party)
 		}

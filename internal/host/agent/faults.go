@@ -146,6 +146,7 @@ type party struct {
 	spared    uint64 // likewise
 	unnamed   int64  // likewise
 	uncounted uint64 // likewise
+	ungreeted uint64 // likewise
 }
 
 // parties lists the host's living processes. One that cannot be read is the collector's to report.
@@ -155,7 +156,7 @@ func (p *planner) parties() (parties []party) {
 		if ring, err := p.dir.OpenRing(id); err == nil {
 			if ring.Alive() {
 				names := faultmatch.Party{Name: abi.NameOf(ring.Name), Service: abi.NameOf(ring.Service), Cluster: abi.NameOf(p.Cluster)}
-				parties = append(parties, party{names, uint64(id), ring.Listened(), ring.Spared(), ring.Unnamed(), ring.Uncounted()})
+				parties = append(parties, party{names, uint64(id), ring.Listened(), ring.Spared(), ring.Unnamed(), ring.Uncounted(), ring.Ungreeted()})
 			}
 			_ = ring.Close()
 		}

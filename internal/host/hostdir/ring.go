@@ -338,6 +338,12 @@ func (r *Ring) Spared() (rule uint64) {
 	return rule
 }
 
+// Ungreeted is as in abi.Ring.
+func (r *Ring) Ungreeted() (rule uint64) {
+	r.touch(func(h *abi.Ring) { rule = h.Ungreeted })
+	return rule
+}
+
 // Listened is as in abi.Ring.
 func (r *Ring) Listened() (at int64) {
 	r.touch(func(h *abi.Ring) { at = h.Listened })

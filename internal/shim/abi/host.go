@@ -308,6 +308,9 @@ type Ring struct {
 
 	// ThreadTime is the CPU time that its one thread had used, in µs, at most 0.1 s of work ago. Builds from before 0.8 leave it 0.
 	ThreadTime int64
+
+	// Ungreeted is the ID of the latest Rule that spared a connection's bytes, since their sender's Hello came only later.
+	Ungreeted uint64
 }
 
 // Exact reports whether the process is recorded so that it replays, and is not in a hole.

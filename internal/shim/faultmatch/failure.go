@@ -19,6 +19,18 @@ func (j *Judge) Fail(rule uint64) {
 	}
 }
 
+// FailSparing fails each rule that would have matched what a party sent at a time, had that not been taken for an outsider's.
+// It returns the last of them, or 0.
+func (j *Judge) FailSparing(at int64, form Form, from *Party) (rule uint64) {
+	for i := range j.count {
+		if t := &j.cases[i]; t.inForce(at) && Covers(&t.Rule, form, from, &j.Self, nil) && Spares(&t.Rule, from, &j.Self) {
+			rule = t.ID
+			j.Fail(rule)
+		}
+	}
+	return rule
+}
+
 // Failure writes into b the Data of the Fault that tells of a failed rule, and returns it. It does so once for
 // each such rule, and otherwise returns nil. It is asked whenever the process looks for input.
 func (j *Judge) Failure(b []byte) []byte {

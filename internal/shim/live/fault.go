@@ -144,7 +144,8 @@ func partyOf(h *tag.Hello) faultmatch.Party {
 // peerOf names the other end of a connection, whose socket s may have closed.
 func (d *netLayer) peerOf(conn uint64, s *socket) faultmatch.Party {
 	if s != nil {
-		return partyOf(&s.peer)
+		sender := s.sender()
+		return partyOf(&sender)
 	}
 	// What a closed socket knew lasts until its place is taken.
 	var peer faultmatch.Party
@@ -193,10 +194,13 @@ func (d *netLayer) faultRead(x *exchange, s *socket) bool {
 		s.batch.waiting = 0
 		return next != restOfWrite && d.answerEmpty(x, s, next)
 	}
+	from, form := partyOf(&hello), faultmatch.FormOf(r, s.kind == datagram)
 	if s.kind == stream && hello.Process == 0 {
+		if d.holdsForHello(x, s, form) {
+			return true
+		}
 		arrived = s.beginBatch(arrived)
 	}
-	from, form := partyOf(&hello), faultmatch.FormOf(r, s.kind == datagram)
 	if hello.Process != 0 && hello.Name.Size == 0 {
 		sender := d.nameSender(hello.Process, form, nil)
 		from.Name, from.Service = sender.Name, sender.Service
@@ -289,12 +293,16 @@ func (d *netLayer) nextArrival(s *socket) (from tag.Hello, at int64, next upcomi
 		if a != nil && a.Offset != s.received {
 			return from, 0, restOfWrite
 		}
-		if s.tagged || a != nil {
-			from = s.peer
+		if s.tagged || a != nil || s.unproven() {
+			from = s.sender()
 		}
 	}
 	if at = d.clock.fleet(); a != nil {
-		at = min(at, a.Time+host().Links[from.Cluster%abi.MaxClusters].Delay)
+		sent := a.Time + host().Links[from.Cluster%abi.MaxClusters].Delay
+		if from.Host != host().ID { // its tag has crossed the same link
+			sent = max(sent, a.came)
+		}
+		at = min(at, sent)
 	}
 	return from, at, newWrite
 }

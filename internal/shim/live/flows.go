@@ -4,6 +4,7 @@ import (
 	"unsafe"
 
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/shim/faultmatch"
 	"reprise.dev/reprise/internal/shim/kernel"
 	"reprise.dev/reprise/internal/shim/tag"
 )
@@ -44,6 +45,10 @@ type flow struct {
 	challenge  uint32
 	floor      int64 // what replayable gave for the flow that this one replaced
 
+	// A fault that names senders let some bytes pass at this time, for want of a Hello; see unknown_sender.go.
+	sparedAt   int64
+	sparedForm faultmatch.Form
+
 	drops   uint32 // dropsAt, when a datagram socket was last empty after a backlog
 	backlog bool   // it has had several tags queued since then
 	doubts  uint64 // a bit for each Sum, modulo 64, whose datagrams cannot be told apart
@@ -62,6 +67,7 @@ type arrival struct {
 	tag.Tag
 	from    tag.Sender
 	origin  origin // of a datagram's tag
+	came    int64  // when it reached this process, in the fleet's time
 	next    int32
 	drops   uint32 // the channel's, when it came
 	sumBits uint8  // if not 0, Sum has only so many of its lowest bits
@@ -75,6 +81,7 @@ type arrival struct {
 type dialler struct {
 	listener, conn uint64
 	port           uint16
+	ip             uint64 // folded
 	until          int64
 }
 
@@ -103,6 +110,7 @@ type flows struct {
 	count, hand        int32
 	arrivalCount, free int32
 	challenges         uint64
+	now                int64           // the fleet's time, as the channel was last read
 	floor              int64           // the most that replayable gave for a flow whose place was taken
 	lastTo, lastFrom   [1 << 16]int32  // by loopback port, the flow and the handle of the last short message
 	sending, receiving [1 << 16]series // by loopback port
@@ -221,6 +229,7 @@ func (t *flows) insert(f *queue, n int32, a *arrival) {
 		return
 	}
 	t.arrivals[number] = *a
+	t.arrivals[number].came = t.now
 	link := t.after(f, n)
 	t.arrivals[number].next, *link = *link, number
 	if f.last == n {
@@ -272,7 +281,7 @@ func (t *flows) helloOf(from *tag.Sender) tag.Hello {
 const diallingTTL = 5_000_000
 
 // expect notes a Dialling message, and reports whether it is new and there was room for it.
-func (t *flows) expect(m *tag.Message, now int64) bool {
+func (t *flows) expect(m *tag.Message, source *address, now int64) bool {
 	oldest := 0
 	for i := range t.diallers {
 		if t.diallers[i].conn == m.Hello.Conn {
@@ -283,7 +292,7 @@ func (t *flows) expect(m *tag.Message, now int64) bool {
 		}
 	}
 	free := t.diallers[oldest].until <= now
-	t.diallers[oldest] = dialler{listener: m.Flow, conn: m.Hello.Conn, port: m.Hello.Port, until: now + diallingTTL}
+	t.diallers[oldest] = dialler{listener: m.Flow, conn: m.Hello.Conn, port: m.Hello.Port, ip: source.foldIP(), until: now + diallingTTL}
 	t.diallersUntil = max(t.diallersUntil, now+diallingTTL)
 	return free
 }

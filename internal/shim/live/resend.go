@@ -100,11 +100,12 @@ func (d *netLayer) resend() {
 		if budget--; s.unacked.first != 0 {
 			s.dropAcked()
 		}
-		if s.dialling && s.tagged && d.clock.mono >= max(s.lookAfter, s.dialledAt+regreetEvery) {
+		greets := s.dialling || d.mustBeKnown(s)
+		if greets && s.tagged && d.clock.mono >= max(s.lookAfter, s.dialledAt+regreetEvery) {
 			s.lookAfter = d.clock.mono + regreetEvery
 			d.tell(s, &tag.Message{Kind: tag.Open})
 		}
-		if s.unacked.first == 0 && !s.dialling || !s.tagged {
+		if s.unacked.first == 0 && !greets || !s.tagged {
 			r.setStuck(s, 0)
 			r.count--
 			s.resending, r.sockets[r.next] = false, r.sockets[r.count]

@@ -152,9 +152,11 @@ func (s *socket) takesShortFrom(source *address) bool {
 }
 
 // fold is a cheap digest of an internet address.
-func (a *address) fold() uint64 {
+func (a *address) fold() uint64 { return a.foldIP() + uint64(a.port()) }
+
+func (a *address) foldIP() uint64 {
 	high, low := a.ip()
-	return (high*31+low)*65599 + uint64(a.port())
+	return (high*31 + low) * 65599
 }
 
 // resyncPause is the least time between two Resyncs to one peer, in µs.
