@@ -8,9 +8,15 @@ import (
 )
 
 // A line of text could be anyone's, so only the commands with data or keys begin a session.
-var memcachedStart = regexp.MustCompile(`^((set|add|replace|append|prepend|cas) \S+ \d+ -?\d+ \d+( \d+)?|gets?( \S+)+|delete \S+|(incr|decr|touch) \S+ \d+)( noreply)?\r\n`)
+var memcachedStart = regexp.MustCompile(`^((set|add|replace|append|prepend|cas) \S+ \d+ -?\d+ \d+( \d+)?|(gets?|gats? -?\d+)( \S+)+|delete \S+|(incr|decr|touch) \S+ \d+)( noreply)?\r\n`)
 
-func beginsMemcached(b []byte) bool { return memcachedStart.Match(b[:min(len(b), maxText)]) }
+// memcachedKeys matches the start of a longer line, which only a read of many keys has. A key is at most 250 bytes.
+var memcachedKeys = regexp.MustCompile(`^(gets?|gats? -?\d+)( [^\x00-\x20]{1,250})+ ?$`)
+
+func beginsMemcached(b []byte) bool {
+	const longLine = 2 << 10 // less than a client's buffer, which may cut the line anywhere
+	return memcachedStart.Match(b[:min(len(b), maxText)]) || len(b) >= longLine && memcachedKeys.Match(b[:longLine])
+}
 
 var (
 	memcachedStores = setOf("set add replace append prepend cas")
@@ -26,7 +32,7 @@ func NextMemcached(b []byte) (words []string, data []byte, size int) {
 	if !found {
 		return nil, nil, 0
 	}
-	words = strings.Fields(string(line))
+	words = strings.FieldsFunc(string(line), func(r rune) bool { return r == ' ' }) // a key may hold any other space
 	var length string
 	switch {
 	case len(words) == 0:

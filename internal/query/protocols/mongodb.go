@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strconv"
 
 	"github.com/klauspost/compress/s2"
@@ -220,10 +221,33 @@ func (c *mongo) answer(b []byte, m *message) int {
 			o.Outcome = countRows(fmt.Sprint(len(rows)))
 		}
 	}
-	for _, path := range [][]string{{"errmsg"}, {"writeErrors", "0", "errmsg"}, {"writeConcernError", "errmsg"}} {
+	errors := [][]string{{"errmsg"}, {"writeErrors", "0", "errmsg"}, {"writeConcernError", "errmsg"}}
+	if o.Verb == "bulkWrite" {
+		errors = append(errors, sumUpBulkWrite(o, answer))
+	}
+	for _, path := range errors {
 		if text, ok := answer.Lookup(path...).StringValueOK(); ok {
 			o.Failed, o.Outcome = true, extend("", []byte(text))
 		}
 	}
 	return size
+}
+
+// sumUpBulkWrite gives that command its outcome, and returns the path to its first error. Its cursor has results, and no documents.
+func sumUpBulkWrite(o *Operation, answer bsoncore.Document) (path []string) {
+	count := func(name string) int64 {
+		n, _ := answer.Lookup(name).AsInt64OK()
+		return n
+	}
+	o.Outcome = countRows(fmt.Sprint(count("nInserted") + count("nUpserted") + count("nMatched") + count("nDeleted")))
+	if o.Failed = count("nErrors") > 0; o.Failed {
+		o.Outcome = fmt.Sprint(count("nErrors"), " of its writes failed")
+	}
+	batch, _ := answer.Lookup("cursor", "firstBatch").ArrayOK()
+	results, _ := batch.Values() // one that is malformed has none
+	first := slices.IndexFunc(results, func(result bsoncore.Value) bool {
+		document, _ := result.DocumentOK()
+		return document.Lookup("errmsg").Type != 0
+	})
+	return []string{"cursor", "firstBatch", strconv.Itoa(first), "errmsg"}
 }

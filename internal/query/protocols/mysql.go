@@ -111,7 +111,7 @@ func (c *mysql) request(b []byte, m *message) int {
 	switch payload[0] {
 	case mysqlQuery:
 		o.Verb, o.Target = nameSQL(string(r.rest))
-		line = r.rest
+		line = withoutBinaryEscapes(r.rest)
 	case mysqlPrepare:
 		o.Verb, line = "PREPARE", r.rest
 		s.sql = string(line)

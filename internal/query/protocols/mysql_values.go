@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 )
 
 // A mysqlReader takes the fields of a packet in turn. Past the end, they are empty or zero.
@@ -182,4 +183,29 @@ func SpellMySQLExecution(sql string, payload []byte) string {
 	const commandAndID = 5
 	s := &mysqlStatement{sql: sql, unknown: true}
 	return string(s.spell(&mysqlReader{payload[min(commandAndID, len(payload)):]}, new(Decoded)))
+}
+
+// withoutBinaryEscapes returns a query with the very bytes of each _binary'...', which a driver writes for a parameter that it interpolates.
+func withoutBinaryEscapes(query []byte) []byte {
+	const opening, escapes, escaped = "_binary'", "0nrZ", "\x00\n\r\x1a"
+	var plain []byte
+	for {
+		at := bytes.Index(query, []byte(opening))
+		if at < 0 && plain == nil {
+			return query
+		} else if at < 0 {
+			return append(plain, query...)
+		}
+		plain, query = append(plain, query[:at+len(opening)]...), query[at+len(opening):]
+		for ; len(query) > 0 && (query[0] != '\'' || bytes.HasPrefix(query, []byte("''"))); query = query[1:] {
+			b := query[0]
+			if len(query) > 1 && (b == '\\' || b == '\'') {
+				query = query[1:]
+				if b = query[0]; strings.IndexByte(escapes, b) >= 0 {
+					b = escaped[strings.IndexByte(escapes, b)]
+				}
+			}
+			plain = append(plain, b)
+		}
+	}
 }

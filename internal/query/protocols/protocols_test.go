@@ -131,3 +131,20 @@ func FuzzSession(f *testing.F) {
 		converse(new(Session), ">"+first, "<"+answer, ">"+second, "<"+answer)
 	})
 }
+
+func TestEveryClassicReadOfMemcachedBeginsASession(t *testing.T) {
+	long := "gets" + strings.Repeat(" price:000000001", 300) + "\r\n"
+	for verb, steps := range map[string][]string{"GAT": {">gat 60 k\r\n"}, "GATS": {">gats 0 k j\r\n"}, "GETS": {">" + long[:4096], ">" + long[4096:]}, "GET": {">get k\u00a0\r\n"}} {
+		if lines := converse(new(Session), append(steps, "<END\r\n")...); len(lines) != 1 || !strings.HasPrefix(lines[0], verb+" | ") || !strings.Contains(lines[0], "(miss)") {
+			t.Errorf("%s is shown as %.100q", verb, lines)
+		}
+	}
+}
+
+func TestTheBytesThatADriverOfMySQLEscapesAreSpelledAsTheyAre(t *testing.T) {
+	const query = "\x03insert into t values (_binary'a\\0\\n\\r\\Z\\'\\\"\\\\''z', 'b\\n', _binary'')"
+	const want = "insert into t values (_binary'a\x00\n\r\x1a'\"\\'z', 'b\\n', _binary'')"
+	if text := new(Session).Wrote(1, append([]byte{byte(len(query)), 0, 0, 0}, query...)).Text; string(text) != want {
+		t.Errorf("it is spelled %q", text)
+	}
+}

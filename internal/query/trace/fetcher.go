@@ -236,17 +236,40 @@ func (f Fetcher) Story(ctx context.Context, h *inspect.History) (*Story, error) 
 	h.Unfinished = append(slices.Clip(h.Unfinished), pastTheLimit(holding, isTraced)...)
 	t.Untraced = len(slices.DeleteFunc(holding, isTraced))
 	linking, err := in.LinkingMessages(others)
-	for i := range linking {
-		if m, s := &linking[i], spans[linking[i].ID]; s.Protocol != "" {
-			m.Protocol, m.Method, m.Body = s.Protocol, &s.Method, &s.Statement
-			if m.Kind == inspect.Deliver {
-				m.Body = new(cmp.Or(s.Answer, s.Outcome))
-			}
-		}
-	}
-	h.Events = append(h.Events, linking...)
+	h.Events = append(h.Events, nameOperations(linking, spans, h.Events)...)
 	slices.SortStableFunc(h.Events, func(a, b inspect.Message) int { return causal.Compare(a.Stamp(), b.Stamp()) })
 	return t, err
+}
+
+// nameOperations gives each of some messages of a store its span's request or answer. One that took several writes or reads is shown
+// once, at the last of those, unless the history lists one already. The others are parts.
+func nameOperations(linking []inspect.Message, spans map[format.EventID]*Span, listed []inspect.Message) []inspect.Message {
+	type half struct {
+		first format.EventID // of its span
+		kind  inspect.Kind
+	}
+	kinds, isShown := map[format.EventID]inspect.Kind{}, map[half]bool{}
+	for _, m := range listed {
+		kinds[m.ID] = m.Kind
+	}
+	for i := range slices.Backward(linking) {
+		m, s := &linking[i], spans[linking[i].ID]
+		if s.Protocol == "" {
+			continue
+		}
+		own := half{s.Events[0], m.Kind}
+		m.Protocol, m.Method = s.Protocol, &s.Method
+		m.Part = isShown[own] || slices.ContainsFunc(s.Events, func(id format.EventID) bool { return kinds[id] == m.Kind })
+		switch isShown[own] = true; {
+		case m.Part:
+			m.Body = new("")
+		case m.Kind == inspect.Deliver:
+			m.Body = new(cmp.Or(s.Answer, s.Outcome))
+		default:
+			m.Body = &s.Statement
+		}
+	}
+	return linking
 }
 
 // pastTheLimit says, as in a History's Unfinished, which of its hits the limit has left untraced.
