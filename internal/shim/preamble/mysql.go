@@ -52,6 +52,10 @@ func (n *Note) seeMySQL(b []byte) {
 	}
 	payload := b[mysqlHeader:]
 	is := func(prefix string) bool { return payload[0] == mysqlQuery && hasPrefixFold(payload[1:], prefix) }
+	// A variable's name may begin with those words, as transaction_isolation and password_history do.
+	isWords := func(words string) bool {
+		return is(words) && (len(payload) == 1+len(words) || payload[1+len(words)] != '_')
+	}
 	switch {
 	case payload[0] == mysqlPrepare && mysqlSize(b) == len(b):
 		n.preparedAt = len(n.kept)
@@ -64,7 +68,7 @@ func (n *Note) seeMySQL(b []byte) {
 		n.keepPacket(MySQLTransaction, nil, nil)
 	case is("commit"), is("rollback") && !is("rollback to"):
 		n.dropPacket(MySQLTransaction, nil)
-	case is("set password"), is("set transaction"): // the latter is only for the next one
+	case isWords("set password"), isWords("set transaction"): // the latter is only for the next one
 	case payload[0] == mysqlUse, is("set "), is("use "):
 		if len(n.kept) > mostSettings {
 			n.Abandon()

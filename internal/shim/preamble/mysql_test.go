@@ -29,6 +29,15 @@ func TestANoteOfMySQLKeepsTheSessionAndNoPassword(t *testing.T) {
 	}
 }
 
+func TestAVariableThatBeginsLikeSetTransactionIsKept(t *testing.T) {
+	login := mysqlPacket(1, strings.Repeat("\x00", 32)+"app\x00")
+	for _, setting := range []string{"\x03SET transaction_isolation = 'READ-COMMITTED'", "\x03set transaction_read_only=1"} {
+		if kept, valid := follow(login, mysqlPacket(0, setting)); !strings.HasSuffix(kept, mysqlPacket(MySQLSetting, setting)) || !valid {
+			t.Errorf("after %q it keeps %q, valid %v", setting, kept, valid)
+		}
+	}
+}
+
 // A proxy passes on what its client has pipelined, so a command can come between a prepare and its answer.
 func TestACommandMayFollowAPrepareBeforeItsAnswer(t *testing.T) {
 	login := mysqlPacket(1, strings.Repeat("\x00", 32)+"app\x00")
