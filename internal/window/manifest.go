@@ -35,6 +35,9 @@ type Manifest struct {
 	From    int64 `json:"from"` // events before this are run-up
 	To      int64 `json:"to"`   // the cut: no event is later
 
+	// SearchedFrom is set in a history's window, which begins with an epoch. It is the time from which the history said that it is.
+	SearchedFrom int64 `json:"searched_from,omitempty"`
+
 	Derived string   `json:"derived,omitempty"` // for a rerun: what was changed, and in which window
 	Absent  []string `json:"absent,omitempty"`  // for a partial window: the hosts that it lacks
 	Holes   []Hole   `json:"holes,omitempty"`   // those of the run-up too
