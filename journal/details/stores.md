@@ -56,7 +56,7 @@ A version that the recording lacks gets an id above 2⁶².
 Give `dump`, the folder that `mongodump` wrote, gzipped or not; or `snapshot`, a copy of the server's data folder that was made while it was stopped or under `db.fsyncLock()`. Either must show the documents as the window begins, and needs `only_recorded_clients`.
 The copy is one `mongod`, which tells drivers the recorded replica set's name and members. A new connection logs in with its password, so the backup must hold `admin.system.users`.
 
-Cursors and upserted documents keep their recorded ids. An answer that has moved is a guess if its collection has a TTL index, or was written with `$currentDate`, `$$NOW` or `$rand`. No copy is used if the window has a transaction, a change stream or TLS.
+Cursors keep their recorded ids, and so do upserted documents while the writes keep their order. A retried write is made once. An answer that has moved is a guess if its collection has a TTL index, or was written with `$currentDate`, `$$NOW` or `$rand`. No copy is used if the window has a transaction, a change stream or TLS.
 
 ## MySQL and MariaDB
 

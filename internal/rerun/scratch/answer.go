@@ -95,7 +95,7 @@ func (x *exchange) mayAwaitTwin() bool {
 // reach notes that the request reaches the server.
 func (x *exchange) reach() engine.Likeness {
 	c := x.client.copy
-	x.doubted, x.overlap = x.doubt(), cmp.Or(x.findOverlap(), x.findReader(), x.findStall(), x.findInterrupted(), x.findQueue())
+	x.doubted, x.overlap = x.doubt(), cmp.Or(x.findOverlap(), x.findReader(), x.findStall(), x.findInterrupted(), x.findQueue(), x.findCrowd())
 	x.noteEvidence()
 	x.client.inTransaction = x.LeavesOpen
 	if x.FreesAll {
@@ -279,7 +279,7 @@ func (x *exchange) finish(a engine.Answer) {
 		x.spoil(x.Subjects, guess)
 	}
 	if guess == nil && !unseen {
-		guess = cmp.Or(x.doubtSettings(), x.doubtUnrecorded(stands), x.doubtRoom(a))
+		guess = cmp.Or(x.doubtSettings(), x.doubtUnrecorded(stands), x.doubtRoom(a), x.doubtSkew(a))
 		reply.Condition, reply.MayTimeOut = x.condition(stands), x.mayTimeOut()
 	}
 	if x.wasHeld {

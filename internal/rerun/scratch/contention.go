@@ -176,6 +176,45 @@ func (x *exchange) findQueue() *engine.Doubt {
 	}
 }
 
+// findCrowd doubts a login that makes more connections than the real server lets in, or than the recording shows it to.
+func (x *exchange) findCrowd() *engine.Doubt {
+	c := x.client.copy
+	most, open := c.plan.image.State().MostConnections, len(c.active)
+	if most == 0 || x.Statement != engine.LoginStatement {
+		return nil
+	}
+	for conn, cl := range c.clients {
+		if cl.last == nil && !cl.closing && (conn.IsOlderThanLog() || len(cl.past) > 0) {
+			open++
+		}
+	}
+	if open <= most || open <= c.plan.mostOpen {
+		return nil
+	}
+	return &engine.Doubt{Why: fmt.Sprintf("it makes %d connections, and the server's max_connections may refuse that many", open), Remedy: engine.ApplyLive}
+}
+
+// countOpen returns the most recorded connections that were open at once.
+func countOpen(conns []*engine.Conn) (most int) {
+	changes := map[int64]int{}
+	for _, c := range conns {
+		if c.IsOlderThanLog() {
+			changes[0]++
+		} else if len(c.Requests) > 0 {
+			changes[c.Requests[0].Sent]++
+		} else {
+			continue
+		}
+		changes[closedAt(c)]--
+	}
+	open := 0
+	for _, at := range slices.Sorted(maps.Keys(changes)) {
+		open += changes[at]
+		most = max(most, open)
+	}
+	return most
+}
+
 // isOverdue reports whether the client's next recorded request, or its close, is noticeably late.
 func (cl *client) isOverdue() bool {
 	twin := cl.last.twin

@@ -1,6 +1,7 @@
 package scratch
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -140,6 +141,27 @@ func (x *exchange) doubtRoom(a engine.Answer) *engine.Doubt {
 		return &engine.Doubt{Why: fmt.Sprintf("the store now holds %d kB more than it is known to have room for", (a.Held-p.mostHeld)>>10), Remedy: engine.ApplyLive}
 	}
 	return nil
+}
+
+// doubtSkew doubts an answer that may be otherwise by the real store's clock. A plain read is made again by the earliest and the
+// latest that this may show. A write cannot be, and nor can a statement of a transaction, whose clock is read as it begins.
+func (x *exchange) doubtSkew(a engine.Answer) *engine.Doubt {
+	c := x.client.copy
+	skew := c.plan.image.State().Skew
+	if !x.Compares || skew <= engine.SlightSkew || x.punctual && x.inOrder {
+		return nil
+	}
+	isSameBy := func(shift int64) bool {
+		if !c.check(c.server.SetClock(c.now + c.offset + shift)) {
+			return false
+		}
+		again, err := x.client.session.Send(x.Request, engine.Likeness{})
+		return c.check(err) && c.check(c.server.SetClock(c.now+c.offset)) && bytes.Equal(again.Bytes, a.Bytes)
+	}
+	if x.Repeatable && !x.LeavesOpen && !a.End && isSameBy(-skew) && isSameBy(skew) {
+		return nil
+	}
+	return &engine.Doubt{Why: fmt.Sprintf("it compares a time with the store's clock, which is known only to within %d ms", skew/1000), Remedy: engine.ApplyLive}
 }
 
 // doubtSettings doubts an answer that a timeout or an isolation level may decide, if the backup lacks those.

@@ -43,6 +43,7 @@ func TestACopyOfMongoDBGivesTheRealAnswerOrAGuess(t *testing.T) {
 		"seats.bson":          slices.Concat(asBSON(t, `{'_id': 1, 'seat': 'a'}`), asBSON(t, `{'_id': 2, 'seat': 'b'}`)),
 		"seats.metadata.json": []byte(`{"indexes": [{"key": {"seat": 1}, "name": "one", "unique": true}]}`),
 		"taken.metadata.json": []byte(`{"options": {"viewOn": "seats", "pipeline": []}}`),
+		"fresh.metadata.json": []byte(`{"options": {"viewOn": "seats", "pipeline": [{"$match": {"$expr": {"$gt": ["$at", "$$NOW"]}}}]}}`),
 		"holds.metadata.json": []byte(`{"indexes": [{"key": {"at": 1}, "name": "ends", "expireAfterSeconds": 1}]}`),
 	} {
 		if err := os.WriteFile(dump+"/shop/"+name, contents, 0o600); err != nil {
@@ -58,6 +59,13 @@ func TestACopyOfMongoDBGivesTheRealAnswerOrAGuess(t *testing.T) {
 		return "'cursor': {'" + batch + "': [" + documents + "], 'id': {'$numberLong': '" + id + "'}, 'ns': 'shop.seats'}"
 	}
 	const id = `{'$oid': '0123456789abcdef01234567'}`
+	const retried = `'update': 'seats', 'updates': [{'q': {'_id': 1}, 'u': {'$inc': {'paid': 1}}}], 'lsid': {'id': 7}, 'txnNumber': 1`
+	upsert := func(seat, id string, was, is int64) command {
+		return command{
+			`'update': 'seats', 'updates': [{'q': {'seat': '` + seat + `'}, 'u': {'$set': {'n': 1}}, 'upsert': true}]`,
+			`'n': 1, 'upserted': [{'index': 0, '_id': {'$oid': '` + id + `'}}], 'nModified': 0`, was, is,
+		}
+	}
 	insert := command{`'insert': 'seats', 'documents': [{'_id': 3, 'seat': 'zed'}]`, `'n': 1`, 300, 300}
 	for name, c := range map[string]struct {
 		commands       []command
@@ -77,7 +85,17 @@ func TestACopyOfMongoDBGivesTheRealAnswerOrAGuess(t *testing.T) {
 			{`'update': 'seats', 'updates': [{'q': {'seat': 'zed'}, 'u': {'$set': {'n': 1}}, 'upsert': true}]`, `'n': 1, 'upserted': [{'index': 0, '_id': ` + id + `}], 'nModified': 0`, 200, 200},
 			{`'distinct': 'seats', 'key': 'seat', 'query': {'_id': ` + id + `}`, `'values': ['zed']`, 300, 400},
 		}, "zed", ""},
-		"documents that expire": {[]command{{`'count': 'holds'`, `'n': 0`, 200, 400}}, "", "expire"},
+		"upserts that swap, sorted by their ids": {[]command{
+			upsert("ann", "6553f1000000000000000001", 200, 400), upsert("bob", "6553f1000000000000000002", 300, 300),
+			{`'find': 'seats', 'filter': {'n': 1}, 'sort': {'_id': 1}, 'limit': 1, 'projection': {'_id': 0, 'seat': 1}`, found("firstBatch", `{'seat': 'ann'}`, "0"), 900, 900},
+		}, "bob", ""},
+		"a write that is tried again": {[]command{
+			{retried, `'n': 1, 'nModified': 1`, 200, 200}, {retried, `'n': 1, 'nModified': 1`, 250, 400},
+			{`'distinct': 'seats', 'key': 'seat', 'query': {'paid': 1}`, `'values': ['a']`, 900, 950},
+		}, "values", ""},
+		"a view that reads the clock":   {[]command{{`'count': 'fresh'`, `'n': 0`, 200, 400}}, "", "reads its clock"},
+		"an operator that is not known": {[]command{{`'count': 'seats', 'query': {'$expr': {'$eq': ['$seat', {'$toHashedIndexKey': 1}]}}`, `'n': 0`, 200, 400}}, "", "its own state"},
+		"documents that expire":         {[]command{{`'count': 'holds'`, `'n': 0`, 200, 400}}, "", "expire"},
 		"the store's clock": {[]command{
 			{`'count': 'seats', 'query': {'at': {'$exists': true}}`, `'n': 0`, 200, 400},
 			{`'update': 'seats', 'updates': [{'q': {'_id': 1}, 'u': {'$currentDate': {'at': true}}}]`, `'n': 1, 'nModified': 1`, 300, 300},

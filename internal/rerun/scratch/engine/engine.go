@@ -66,6 +66,10 @@ type State struct {
 	Greeting []byte // with which the server begins each connection, or nil
 	// Pool, if not 0, says that a pooler is in front of the store, and is the most transactions that it was seen to serve at once.
 	Pool int
+	// MostConnections, if not 0, is how many the real server is taken to let in. A copy lets in any number.
+	MostConnections int
+	// Skew is how far the store's clock may be from that Offset.
+	Skew int64
 }
 
 // A Doubt is why the answers about a subject cannot be trusted.
@@ -155,6 +159,8 @@ type Recording struct {
 	From, Until int64
 	WindowFrom  int64 // when the window begins; what comes before is its run-up
 	Whole       bool  // it begins with the window
+	// Offsets are the clocks of the window's processes, less the fleet's time.
+	Offsets []int64
 	// Memory returns that of a connection's process at its checkpoint, and Prepared finds a statement there.
 	Memory   func(*Conn) stores.Memory
 	Prepared func(c *Conn, name string) (sql string, ok bool)
@@ -162,6 +168,21 @@ type Recording struct {
 
 // ClockOffset is the clock of the store's first client, less the fleet's time.
 func (r *Recording) ClockOffset() int64 { return r.Requests[0].ClientClock - r.Requests[0].Sent }
+
+// Skew is how far from ClockOffset the store's clock may be. Nothing shows that clock, so it may be like any in the window.
+func (r *Recording) Skew() (most int64) {
+	note := func(offset int64) { most = max(most, offset-r.ClockOffset(), r.ClockOffset()-offset) }
+	for _, offset := range r.Offsets {
+		note(offset)
+	}
+	for _, request := range r.Requests {
+		note(request.ClientClock - request.Sent)
+	}
+	return most
+}
+
+// SlightSkew is the most, in µs, that decides nothing: a rerun may move any request by as much.
+const SlightSkew = 5000
 
 // IsEncrypted reports whether any connection uses TLS.
 func (r *Recording) IsEncrypted() bool {
@@ -260,6 +281,8 @@ type Meaning struct {
 	Late        bool // it takes effect just before its answer, as a commit does once it is on disk
 	Racy        bool // it reads, writes and commits with no lock, so another request may come between those
 	Timed       bool // its answer may depend on the store's clock
+	Compares    bool // it may compare that clock with a time
+	Dated       bool // it may give a time to live as a reading of its client's clock
 	Random      bool // its answer may have something that the store picks, and a copy cannot pick again
 	Interrupted bool // the real store gave it up, at a cancel or a timeout
 	Undated     bool // it is another client's, and the image may or may not hold its effect; see Divided

@@ -26,7 +26,7 @@ func (c *command) lifetime(clock int64) int64 {
 func (s *server) expire(c *command, twin *engine.Request, a *engine.Answer) error {
 	for _, key := range c.keys {
 		deadline, expires := s.deadlines[key]
-		left := deadline - s.now
+		left, tick := deadline-s.now, tick+s.skews[key]
 		if !expires || left > tick {
 			continue
 		}
@@ -70,7 +70,10 @@ func (s *server) noteDeadline(c *command, outcome string) error {
 		_, err := s.call(appendLine(nil, []string{"delete", c.keys[0]}, nil))
 		return err
 	case lifetime != 0:
-		s.deadlines[c.keys[0]] = s.now + lifetime
+		s.deadlines[c.keys[0]], s.skews[c.keys[0]] = s.now+lifetime, 0
+		if lifetime != c.lifetime(s.now-s.skew) { // it is given as a time, by its client's clock
+			s.skews[c.keys[0]] = s.skew
+		}
 	}
 	return nil
 }

@@ -47,7 +47,7 @@ func (e *Engine) Restore(ctx context.Context, recording *engine.Recording, _ int
 	}
 	m := &image{
 		program: program, beginnings: findBeginnings(recording, e.Lasting),
-		state: engine.State{At: recording.Start(), Offset: recording.ClockOffset(), HasKeys: true},
+		state: engine.State{At: recording.Start(), Offset: recording.ClockOffset(), Skew: recording.Skew(), HasKeys: true},
 	}
 	if m.jail, err = jail.New(ctx, jail.Installation(filepath.Dir(program))); err != nil {
 		return nil, err
@@ -90,13 +90,15 @@ type server struct {
 
 	now       int64            // its clock
 	deadlines map[string]int64 // by key
+	skew      int64            // see engine.State
+	skews     map[string]int64 // by key, how much of that bears on its deadline
 	versions  versions
 	sizes     sizes
 }
 
 // Start is for engine.Image.
 func (m *image) Start(ctx context.Context) (engine.Server, error) {
-	s := &server{ctx: ctx, jail: m.jail, now: m.state.At + m.state.Offset, deadlines: map[string]int64{}, versions: newVersions(), sizes: sizes{byKey: map[string]int64{}}}
+	s := &server{ctx: ctx, jail: m.jail, now: m.state.At + m.state.Offset, skew: m.state.Skew, skews: map[string]int64{}, deadlines: map[string]int64{}, versions: newVersions(), sizes: sizes{byKey: map[string]int64{}}}
 	err := s.start(m.program)
 	for _, b := range m.beginnings {
 		if b.seed != nil && err == nil {

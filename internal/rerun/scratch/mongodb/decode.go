@@ -26,8 +26,9 @@ var (
 	ofOneCollection = strings.Fields("aggregate count create createindexes delete distinct drop dropindexes find findandmodify getmore insert listindexes update")
 	linking         = strings.Fields("$lookup $graphLookup $unionWith $out $merge")
 	storing         = strings.Fields("$out $merge")
-	chancy          = strings.Fields("$sample $sampleRate $rand $where $function $collStats $indexStats $currentOp")
 	timed           = strings.Fields("$currentDate $$NOW $$CLUSTER_TIME")
+	// ofAnyCollection are the other commands that a copy answers as the real server would.
+	ofAnyCollection = strings.Fields("bulkwrite collmod dropdatabase listcollections renamecollection")
 )
 
 // Decoder is for engine.Image. A command names all the state that it uses.
@@ -52,7 +53,7 @@ func (m *image) decode(r *engine.Request) {
 	}
 	words := map[string]bool{}
 	walk("", without(stores.WithoutMongoSession(command)[1:], "$db", "readConcern", "writeConcern"), func(name string, value any) {
-		words[name], words[text(value)] = true, true
+		words[name], words[text(value)], r.Random = true, true, r.Random || isUnfollowed(name, value)
 		switch v := value.(type) {
 		case string:
 			r.Values = append(r.Values, v)
@@ -68,7 +69,7 @@ func (m *image) decode(r *engine.Request) {
 	collection := text(field(command, "$db")) + "." + cmp.Or(text(command[0].Value), text(field(command, "collection")))
 	r.Statement, r.Subjects, r.Asks = d.name+" "+collection, []string{collection}, encode(stores.WithoutMongoSession(command), false)
 	if !slices.Contains(ofOneCollection, d.name) {
-		r.Subjects = slices.Sorted(maps.Keys(m.collections))
+		r.Subjects, r.Random = slices.Sorted(maps.Keys(m.collections)), r.Random || !slices.Contains(ofAnyCollection, d.name)
 	} else if uses(linking) {
 		r.Subjects = append(r.Subjects, m.named(r.Values)...)
 	}
@@ -79,7 +80,7 @@ func (m *image) decode(r *engine.Request) {
 		r.Changes, r.Late = r.Subjects, true
 	}
 	r.Timed = uses(timed)
-	r.Random = r.Timed || uses(chancy)
+	r.Random = r.Random || slices.ContainsFunc(r.Subjects, func(subject string) bool { return m.unfollowed[subject] && (m.views[subject] != nil || r.Late) })
 	switch {
 	case field(command, "autocommit") != nil:
 		r.Unsupported = "is part of a transaction, which a scratch copy does not take"

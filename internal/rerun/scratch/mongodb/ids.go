@@ -1,6 +1,8 @@
 package mongodb
 
 import (
+	"bytes"
+	"encoding/binary"
 	"slices"
 	"strings"
 
@@ -62,6 +64,54 @@ func withRecordedIDs(command, recorded bson.D) bson.D {
 		}
 	}
 	return command
+}
+
+// withNewIDs is for a command that the recording lacks, or that follows other writes. Its upserts get ids as the real server makes them:
+// of the time, and of a counter that is beyond those of the recorded ones. So they sort in the order in which they are now made.
+func (s *server) withNewIDs(command bson.D) bson.D {
+	give := func(statement bson.D, filter, update string) bson.D {
+		if field(statement, "upsert") != true {
+			return statement
+		}
+		id := s.lastID
+		s.newIDs++
+		binary.BigEndian.PutUint32(id[:], uint32(s.now/1e6))
+		binary.BigEndian.PutUint32(id[8:], binary.BigEndian.Uint32(id[8:])+s.newIDs)
+		return upserting(statement, filter, update, id)
+	}
+	if updates := slices.Clone(array(field(command, "updates"))); len(updates) > 0 {
+		for i := range updates {
+			updates[i] = give(document(updates[i]), "q", "u")
+		}
+		return with(command, "updates", updates)
+	}
+	return give(command, "query", "update")
+}
+
+// upsertedIDs returns the ObjectIds of the documents that an answer shows to have been upserted.
+func upsertedIDs(answer bson.D) (ids []bson.ObjectID) {
+	walk("", bson.A{field(answer, "upserted"), field(answer, "lastErrorObject", "upserted")}, func(_ string, value any) {
+		if id, ok := value.(bson.ObjectID); ok {
+			ids = append(ids, id)
+		}
+	})
+	return ids
+}
+
+// hasOwnID reports whether the copy has made an id for an upsert, which it does by this machine's clock.
+func hasOwnID(command, answer bson.D) bool {
+	ids := upsertedIDs(answer)
+	walk("", command, func(_ string, value any) {
+		ids = slices.DeleteFunc(ids, func(id bson.ObjectID) bool { return value == any(id) })
+	})
+	return len(ids) > 0
+}
+
+func later(a, b bson.ObjectID) bson.ObjectID {
+	if bytes.Compare(a[:], b[:]) < 0 {
+		return b
+	}
+	return a
 }
 
 // upserting returns a statement that gives an id to the document which it may insert. Its filter and its update have the given names.

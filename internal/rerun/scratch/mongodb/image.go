@@ -23,14 +23,17 @@ type image struct {
 	// These are by database and name, with a dot between.
 	collections map[string]bool
 	views       map[string][]string // the texts in the definition of each
+	unfollowed  map[string]bool     // the views, and the collections with a validator, that have such an operator; see followed.go
 	doubts      map[string]*engine.Doubt
 	// role has the fields in which a recorded hello tells of the server's replica set.
 	role bson.D
+	// lastID is the greatest that the real server gave an upserted document.
+	lastID bson.ObjectID
 }
 
 // Restore is for engine.Engine.
 func (e *Engine) Restore(ctx context.Context, recording *engine.Recording, latest int64) (_ engine.Image, err error) {
-	m := &image{collections: map[string]bool{}, views: map[string][]string{}, doubts: map[string]*engine.Doubt{}}
+	m := &image{collections: map[string]bool{}, views: map[string][]string{}, unfollowed: map[string]bool{}, doubts: map[string]*engine.Doubt{}}
 	if m.program, err = jail.FindProgram(e.Bindir, "mongod"); err != nil {
 		return nil, err
 	}
@@ -99,6 +102,9 @@ func (m *image) readCatalog(admin client) error {
 func (m *image) noteCollection(admin client, database string, c bson.D) error {
 	name := text(field(c, "name"))
 	subject := database + "." + name
+	walk("", field(c, "options"), func(name string, value any) {
+		m.unfollowed[subject] = m.unfollowed[subject] || isUnfollowed(name, value)
+	})
 	if m.collections[subject] = true; field(c, "type") == "view" {
 		walk("", c, func(_ string, value any) { m.views[subject] = append(m.views[subject], text(value)) })
 		return nil
@@ -132,8 +138,11 @@ func (m *image) learn(recording *engine.Recording, saved engine.Dating) {
 		if isHello(detailOf(r).Body) {
 			m.noteRole(r.Answer)
 		}
+		for _, id := range upsertedIDs(bodyOf(r.Answer)) {
+			m.lastID = later(m.lastID, id)
+		}
 		for _, subject := range r.Changes {
-			if r.Random && !r.Restored {
+			if r.Random && !r.Restored && (slices.Contains(ofOneCollection, detailOf(r).name) || detailOf(r).name == "bulkwrite") {
 				m.doubts[subject] = &engine.Doubt{Why: r.Text + " has stored there what the store picked, at random or by its clock", Remedy: engine.ApplyLive}
 			}
 		}

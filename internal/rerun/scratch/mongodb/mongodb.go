@@ -1,7 +1,8 @@
 // Package mongodb is the engine for scratch copies of MongoDB.
 //
 // A copy is one server with no replicas, so it takes no transaction or change stream. No command then waits for another. Its
-// clock cannot be set, so whatever reads that is a guess. The ids of cursors and of upserted documents are the recorded ones.
+// clock cannot be set, so whatever reads that is a guess. The ids of cursors and of upserted documents are the recorded ones,
+// while the writes keep their order.
 package mongodb
 
 import (

@@ -26,12 +26,14 @@ type server struct {
 	ctx     context.Context
 	daemon  *jail.Daemon
 	clients []client
-	now     int64           // its clock, as last set
-	cursors map[int64]int64 // the copy's id of each cursor, by the one that services hold
+	now     int64                    // its clock, as last set
+	cursors map[int64]int64          // the copy's id of each cursor, by the one that services hold
+	results map[string]engine.Answer // see attemptOf
+	newIDs  uint32                   // how many it has made
 }
 
 func (m *image) start(ctx context.Context, dir string) (s *server, err error) {
-	s = &server{image: m, ctx: ctx, cursors: map[int64]int64{}}
+	s = &server{image: m, ctx: ctx, cursors: map[int64]int64{}, results: map[string]engine.Answer{}}
 	s.daemon, err = m.jail.StartDaemon(ctx, dir, func(socket string) []string {
 		return append([]string{m.program, "--dbpath=/" + dir, "--bind_ip=" + socket}, options...)
 	})
@@ -128,7 +130,7 @@ func (s *session) Send(r *engine.Request, like engine.Likeness) (engine.Answer, 
 		s.held, s.alarm = r, s.server.now+wait
 		return s.Poll(false)
 	}
-	return s.answer(r, like.Twin)
+	return s.answer(r, like)
 }
 
 // Poll is for engine.Session.
@@ -139,7 +141,7 @@ func (s *session) Poll(bool) (engine.Answer, error) {
 	if s.server.now < s.alarm {
 		return engine.Answer{Wait: engine.ForData, Alarm: s.alarm}, nil
 	}
-	return s.answer(s.held, nil)
+	return s.answer(s.held, engine.Likeness{})
 }
 
 // ofTheRealServer are the fields of a command that a copy leaves out: it has no replicas, keeps no sessions, and must not go by its own speed.
@@ -148,8 +150,8 @@ var ofTheRealServer = strings.Fields("readConcern writeConcern maxTimeMS maxAwai
 // dataErrors are the codes of the errors that come of what the store holds: a duplicate key, and a document that fails validation.
 var dataErrors = map[int64]bool{11000: true, 121: true}
 
-// answer makes a request. The twin may be nil.
-func (s *session) answer(r, twin *engine.Request) (a engine.Answer, err error) {
+// answer makes a request.
+func (s *session) answer(r *engine.Request, like engine.Likeness) (a engine.Answer, err error) {
 	if s.Wire == nil {
 		if err := s.connect(); err != nil {
 			return a, err
@@ -157,15 +159,28 @@ func (s *session) answer(r, twin *engine.Request) (a engine.Answer, err error) {
 	}
 	d := detailOf(r)
 	var recorded bson.D
-	if twin != nil {
-		recorded = bodyOf(twin.Answer)
+	if like.Twin != nil {
+		recorded = bodyOf(like.Twin.Answer)
 	}
 	command := without(stores.WithoutMongoSession(d.Body), ofTheRealServer...)
-	command = append(s.server.withOwnCursors(withRecordedIDs(command, recorded)), pairs("$db", cmp.Or(text(field(d.Body, "$db")), "admin"))...)
+	attempt := attemptOf(d.Body)
+	if first, isRetry := s.server.results[attempt]; isRetry {
+		first.Work = 0
+		return first, nil
+	}
+	if like.InOrder {
+		command = withRecordedIDs(command, recorded)
+	} else {
+		command = s.server.withNewIDs(command)
+	}
+	command = append(s.server.withOwnCursors(command), pairs("$db", cmp.Or(text(field(d.Body, "$db")), "admin"))...)
 	before := s.server.jail.ProcessorTime(s.thread)
 	answer, err := s.run(command)
 	if err != nil {
 		return a, err
+	}
+	if !like.InOrder && hasOwnID(command, answer) {
+		a.Guess = "the store gives the new document an id by its clock"
 	}
 	a.Work = (s.server.jail.ProcessorTime(s.thread) - before).Microseconds()
 	if refusal := refusalIn(answer); refusal != nil {
@@ -180,7 +195,19 @@ func (s *session) answer(r, twin *engine.Request) (a engine.Answer, err error) {
 	if !d.MoreToCome {
 		a.Bytes = encode(s.server.withShownCursor(d.Body, answer, recorded), d.IsLegacy)
 	}
+	if attempt != "" && !a.Failed {
+		s.server.results[attempt] = a
+	}
 	return a, nil
+}
+
+// attemptOf returns what is the same in each attempt at a retryable write, or "" for another command. A replica set makes such a
+// write once, and gives every later attempt the first result. The copy has no replicas, and so keeps those results itself.
+func attemptOf(command bson.D) string {
+	if field(command, "txnNumber") == nil {
+		return ""
+	}
+	return string(encode(pairs("lsid", field(command, "lsid"), "txnNumber", field(command, "txnNumber"), command[0].Key, command[0].Value), false))
 }
 
 // Close is for engine.Session.

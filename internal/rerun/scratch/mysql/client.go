@@ -119,22 +119,24 @@ func (x result) words() string {
 
 var (
 	dumpedDatabase = regexp.MustCompile(`^-- Host: .*Database: (\S+)`)
+	aboutEvent     = regexp.MustCompile(`(?is)^(/\*!\d+ )?(CREATE\b[^(]*?\bEVENT\s[^(]*\bON\s+SCHEDULE|DROP EVENT)\b`)
 	// notForACopy matches the lines of a dump that are about replication, or are for the client.
 	notForACopy = regexp.MustCompile(`^(/\*M?!999999|SET @@GLOBAL\.|SET @@SESSION\.SQL_LOG_BIN|CHANGE (MASTER|REPLICATION))`)
 )
 
 // load runs the output of mysqldump, which may be gzipped. A statement there ends at the end of a line.
-func (c *client) load(dump string) error {
+// Until it names a database, it is of the given one. Its scheduled events are not made, but returned.
+func (c *client) load(dump, database string) (events []string, err error) {
 	file, err := os.Open(dump)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer file.Close()
 	in := bufio.NewReader(file)
 	if magic, _ := in.Peek(2); string(magic) == "\x1f\x8b" { // an empty dump has none
 		unzipped, err := gzip.NewReader(in)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		in = bufio.NewReader(unzipped)
 	}
@@ -142,15 +144,17 @@ func (c *client) load(dump string) error {
 	for delimiter := ";"; err == nil; {
 		line, readErr := in.ReadString('\n')
 		bare := strings.TrimSpace(line)
-		switch database := dumpedDatabase.FindStringSubmatch(bare); {
-		case statement == "" && database != nil:
-			_, err = c.run(fmt.Sprintf("create database if not exists `%s`; use `%[1]s`", database[1]))
+		switch named := dumpedDatabase.FindStringSubmatch(bare); {
+		case statement == "" && named != nil:
+			err = c.useNew(named[1])
 		case statement == "" && strings.HasPrefix(bare, "DELIMITER "):
 			delimiter = strings.TrimSpace(bare[len("DELIMITER "):])
 		case statement == "" && (bare == "" || strings.HasPrefix(bare, "--")):
 		case strings.HasSuffix(bare, delimiter):
-			if statement += strings.TrimSuffix(bare, delimiter); !notForACopy.MatchString(statement) {
-				_, err = c.run(statement)
+			if statement += strings.TrimSuffix(bare, delimiter); aboutEvent.MatchString(statement) {
+				events = append(events, statement)
+			} else if !notForACopy.MatchString(statement) {
+				err = c.runIn(database, statement)
 			}
 			statement = ""
 		case statement != "" || !strings.HasSuffix(bare, "*/") || !notForACopy.MatchString(bare):
@@ -162,7 +166,27 @@ func (c *client) load(dump string) error {
 		err = errors.Join(err, readErr)
 	}
 	if err != nil {
-		return fmt.Errorf("loading %s: %w", dump, err)
+		return nil, fmt.Errorf("loading %s: %w", dump, err)
 	}
-	return nil
+	return events, nil
+}
+
+func (c *client) useNew(database string) error {
+	_, err := c.run(fmt.Sprintf("create database if not exists `%s`; use `%[1]s`", strings.ReplaceAll(database, "`", "``")))
+	return err
+}
+
+// runIn runs a statement, in some database if it needs one and none is selected. That may be "".
+func (c *client) runIn(database, statement string) error {
+	_, err := c.run(statement)
+	switch {
+	case err == nil || !strings.HasSuffix(err.Error(), "No database selected"):
+		return err
+	case database == "":
+		return errors.New("neither the dump nor a recorded login names the database; make the dump with --databases")
+	}
+	if err = c.useNew(database); err == nil {
+		_, err = c.run(statement)
+	}
+	return err
 }

@@ -131,9 +131,8 @@ var (
 	token = regexp.MustCompile(`(?s)/\*[^!M].*?\*/|(?:-- |#)[^\n]*|'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*"|` + "`[^`]*`" + `|[\w$\x80-\x{10ffff}]+|;`)
 
 	clocks   = strings.Fields("now current_timestamp current_date current_time curdate curtime localtime localtimestamp unix_timestamp utc_timestamp utc_date utc_time")
-	chancy   = strings.Fields("rand uuid uuid_short random_bytes sysdate connection_id last_insert_id row_count found_rows information_schema performance_schema")
 	waiting  = strings.Fields("sleep get_lock benchmark master_pos_wait source_pos_wait master_gtid_wait")
-	writing  = strings.Fields("insert update delete replace share nextval call create alter drop truncate rename")
+	writing  = strings.Fields("insert update delete replace share nextval setval call create alter drop truncate rename")
 	defining = strings.Fields("create alter drop truncate rename")
 )
 
@@ -141,7 +140,9 @@ var (
 func wordsOf(sql string) (statements [][]string, values []string) {
 	var words []string
 	for _, t := range append(token.FindAllString(sql, -1), ";") {
-		switch {
+		switch n := len(words); {
+		case strings.EqualFold(t, "for") && n >= 2 && words[n-2] == "next" && words[n-1] == "value":
+			words = append(words[:n-2], "nextval")
 		case t == ";" && words != nil:
 			statements, words = append(statements, words), nil
 		case t[0] == '\'', t[0] == '"':
@@ -182,13 +183,13 @@ func (d *decoder) run(r *engine.Request, sql string) {
 			}
 			d.setup = append(slices.DeleteFunc(d.setup, func(b []byte) bool { return bytes.Equal(b, r.Bytes) }), r.Bytes)
 		default:
-			d.touch(r, words)
+			d.touch(r, words, sql)
 		}
 	}
 }
 
-// touch is run for a statement that may be about data.
-func (d *decoder) touch(r *engine.Request, words []string) {
+// touch is run for a statement that may be about data, given the SQL that it is in.
+func (d *decoder) touch(r *engine.Request, words []string, sql string) {
 	d.next = nil
 	reached := d.image.reach(words)
 	subjects := slices.DeleteFunc(slices.Clone(reached), func(word string) bool { return !d.image.tables[word] })
@@ -197,7 +198,9 @@ func (d *decoder) touch(r *engine.Request, words []string) {
 			subjects = append(subjects, word)
 		}
 	}
-	r.Timed, r.Random = r.Timed || hasAny(reached, clocks), r.Random || hasAny(reached, chancy)
+	isOwnUnfollowed := !slices.Contains(defining, words[0]) && (d.image.callsUnfollowed(sql) || len(subjects) > 0 && strings.Contains(sql, "@@"))
+	r.Timed, r.Random = r.Timed || hasAny(reached, clocks), r.Random || isOwnUnfollowed || hasAny(reached, ownState) || slices.Contains(reached, unknownCall)
+	r.Compares = r.Compares || comparesClock(words, sql) || !hasAny(words, clocks) && hasAny(reached, clocks) && hasAny(reached, []string{"where", "if"})
 	if len(subjects) == 0 && (r.Timed || r.Random) {
 		subjects = []string{engine.TheClock}
 	}
@@ -210,6 +213,16 @@ func (d *decoder) touch(r *engine.Request, words []string) {
 	if slices.Contains(defining, words[0]) {
 		r.Excludes, r.Ends, d.open = true, d.open, false
 	}
+}
+
+var inequality = regexp.MustCompile(`(?i)[^<-]>|<[^>]|between`)
+
+// comparesClock reports whether a statement's own words may compare the clock with a time. Before its WHERE, a write only stores the time.
+func comparesClock(words []string, sql string) bool {
+	if where := slices.Index(words, "where"); where >= 0 && words[0] != "select" {
+		words = words[where:]
+	}
+	return hasAny(words, clocks) && inequality.MatchString(sql)
 }
 
 // Same is for engine.Image. It leaves out a statement's id, the descriptions of columns, and how the server says that it went about its work.

@@ -3,7 +3,6 @@ package mysql
 import (
 	"context"
 	"errors"
-	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -22,7 +21,10 @@ type image struct {
 	tables   map[string]bool     // by name alone, in lower case
 	uses     map[string][]string // the words of each view, routine and trigger, and the tables that a foreign key links
 	routines map[string]bool
-	doubts   map[string]*engine.Doubt
+	// events has the SQL of each scheduled one, and runsEvents says that the real server may run those. A copy never does.
+	events     []string
+	runsEvents bool
+	doubts     map[string]*engine.Doubt
 	// doubtOfAll is about every table, or nil.
 	doubtOfAll *engine.Doubt
 }
@@ -48,19 +50,17 @@ func (e *Engine) Restore(ctx context.Context, recording *engine.Recording, lates
 		return nil, err
 	}
 	m := &image{tables: map[string]bool{}, uses: map[string][]string{}, routines: map[string]bool{}, doubts: map[string]*engine.Doubt{}}
-	m.state = engine.State{At: saved.From, Offset: recording.ClockOffset(), Dating: &saved}
+	m.state = engine.State{At: saved.From, Offset: recording.ClockOffset(), Skew: recording.Skew(), Dating: &saved}
 	if e.Settings == nil {
 		m.state.LacksSettings = lacksSettings
 	}
-	m.command = []string{program, "--no-defaults"}
-	for _, name := range slices.Sorted(maps.Keys(e.Settings)) {
-		m.command = append(m.command, "--"+name+"="+e.Settings[name])
+	if err := m.applySettings(program, e); err != nil {
+		return nil, err
 	}
-	m.command = append(m.command, options...)
 	if m.jail, err = jail.New(ctx, jail.Installation(filepath.Dir(program))); err != nil {
 		return nil, err
 	}
-	if err := m.restore(ctx, e); err != nil {
+	if err := m.restore(ctx, e, m.usualDatabase(recording)); err != nil {
 		m.Close()
 		return nil, err
 	}
@@ -68,7 +68,7 @@ func (e *Engine) Restore(ctx context.Context, recording *engine.Recording, lates
 	return m, nil
 }
 
-func (m *image) restore(ctx context.Context, e *Engine) (err error) {
+func (m *image) restore(ctx context.Context, e *Engine, database string) (err error) {
 	if e.Snapshot != "" {
 		err = m.jail.Import(ctx, e.Snapshot, imageDir)
 	} else {
@@ -85,7 +85,7 @@ func (m *image) restore(ctx context.Context, e *Engine) (err error) {
 		return err
 	}
 	if m.state.Greeting = withoutChance(s.admin.greeting); e.Dump != "" {
-		err = s.admin.load(e.Dump)
+		m.events, err = s.admin.load(e.Dump, database)
 	}
 	if err == nil {
 		err = m.readCatalog(s.admin)
@@ -94,6 +94,20 @@ func (m *image) restore(ctx context.Context, e *Engine) (err error) {
 		return err
 	}
 	return errors.Join(s.admin.Close(), s.daemon.Stop())
+}
+
+// usualDatabase returns the one that most recorded connections logged in to, or "".
+func (m *image) usualDatabase(recording *engine.Recording) (usual string) {
+	uses := map[string]int{}
+	for _, c := range recording.Conns {
+		if options := m.newDecoder(c, c.Requests[:min(len(c.Requests), 1)]).options; len(options) > fixedOptions {
+			name := string(options[fixedOptions:])
+			if uses[name]++; uses[name] > uses[usual] {
+				usual = name
+			}
+		}
+	}
+	return usual
 }
 
 // initialize makes an empty data folder. MariaDB starts on one that has no files, since it is not to read its users.
@@ -116,23 +130,30 @@ func (m *image) readCatalog(admin *client) error {
 	link := func(name, definition string) {
 		statements, _ := wordsOf(definition)
 		m.uses[name] = union(m.uses[name], slices.Concat(statements...))
+		if m.callsUnfollowed(definition) {
+			m.uses[name] = union(m.uses[name], []string{unknownCall})
+		}
+	}
+	// A default that only reads the clock or is a constant makes no statement on its table differ.
+	linkDefault := func(name, definition string) {
+		if m.callsUnfollowed(definition) || strings.Contains(definition, "nextval") {
+			link(name, definition)
+		}
 	}
 	for _, part := range []struct {
 		sql  string
 		note func(name, text string)
 	}{
 		{"table_name, coalesce(engine, '') from information_schema.tables where table_schema", m.noteTable},
+		{"routine_name, '' from information_schema.routines where routine_schema", func(name, _ string) { m.routines[name] = true }},
 		{"table_name, view_definition from information_schema.views where table_schema", link},
 		{"event_object_table, action_statement from information_schema.triggers where trigger_schema", link},
-		{"table_name, concat(column_default) from information_schema.columns where column_default like '%uuid%' and table_schema", link},
+		{"table_name, concat(column_default) from information_schema.columns where column_default like '%(%' and table_schema", linkDefault},
 		{"table_name, referenced_table_name from information_schema.referential_constraints where constraint_schema", func(child, parent string) {
 			link(child, "`"+parent+"`")
 			link(strings.ToLower(parent), "`"+child+"`")
 		}},
-		{"routine_name, routine_definition from information_schema.routines where routine_schema", func(name, body string) {
-			m.routines[name] = true
-			link(name, body)
-		}},
+		{"routine_name, routine_definition from information_schema.routines where routine_schema", link},
 	} {
 		rows, err := admin.run("select " + part.sql + own)
 		if err != nil && !strings.Contains(err.Error(), "mysql.proc") { // MariaDB has no routines without that table
@@ -142,7 +163,26 @@ func (m *image) readCatalog(admin *client) error {
 			part.note(strings.ToLower(row[0]), row[1])
 		}
 	}
+	m.doubtEvents(admin)
 	return nil
+}
+
+// doubtEvents doubts the tables that a scheduled event may change.
+func (m *image) doubtEvents(admin *client) {
+	// MariaDB does not list them while it reads no users. MySQL has no such table, and nor has a copy from a dump.
+	for _, list := range []string{"select event_definition from information_schema.events", "select body from mysql.event"} {
+		rows, _ := admin.run(list + " where status = 'ENABLED'")
+		m.events = append(m.events, slices.Concat(rows...)...)
+	}
+	for _, sql := range m.events {
+		statements, _ := wordsOf(sql)
+		reached := m.reach(slices.Concat(statements...))
+		for table := range m.tables {
+			if m.runsEvents && (slices.Contains(reached, table) || slices.Contains(reached, "execute")) {
+				m.doubts[table] = &engine.Doubt{Why: "a scheduled event may change " + table + ", and a copy runs none", Remedy: engine.ApplyLive}
+			}
+		}
+	}
 }
 
 func (m *image) noteTable(name, storage string) {

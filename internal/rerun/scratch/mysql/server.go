@@ -1,12 +1,12 @@
 package mysql
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -80,12 +80,14 @@ func (s *server) transactionOf(c *client) (string, error) {
 // A session stands for one connection of a recorded process. It is an engine.Session.
 type session struct {
 	*client
-	server     *server
-	before     *decoder          // as its first request finds it
-	statements map[string][]byte // the copy's id of each
-	limit      int64             // of a wait for a lock
-	underWay   []byte
-	began      int64
+	server        *server
+	before        *decoder          // as its first request finds it
+	statements    map[string][]byte // the copy's id of each
+	timeouts      *timeouts         // or nil, if a setting may have changed them
+	inTransaction bool
+	lastUsed      int64 // by the server's clock, or 0
+	underWay      []byte
+	began         int64
 }
 
 // Open is for engine.Server.
@@ -107,7 +109,19 @@ func (s *session) connect() (answer []byte, err error) {
 }
 
 // Send is for engine.Session.
-func (s *session) Send(r *engine.Request, _ engine.Likeness) (a engine.Answer, err error) {
+func (s *session) Send(r *engine.Request, _ engine.Likeness) (engine.Answer, error) {
+	idle := s.server.now - cmp.Or(s.lastUsed, s.server.now)
+	a, err := s.send(r)
+	if s.timeouts != nil && len(a.Bytes) > 0 {
+		s.doubtIdle(&a, idle)
+	}
+	if s.lastUsed, s.inTransaction = s.server.now, r.LeavesOpen; strings.HasPrefix(r.Statement, "set ") {
+		s.timeouts = nil
+	}
+	return a, err
+}
+
+func (s *session) send(r *engine.Request) (a engine.Answer, err error) {
 	if r.Login && r.Statement == "" {
 		return a, nil
 	}
@@ -145,13 +159,10 @@ func (s *session) Send(r *engine.Request, _ engine.Likeness) (a engine.Answer, e
 			return a, err
 		}
 	}
-	if len(r.Changes) > 0 || r.LeavesOpen && r.IsAboutData() {
-		rows, err := s.run("select @@innodb_lock_wait_timeout")
-		if err != nil {
+	if s.timeouts == nil && (r.IsAboutData() || r.LeavesOpen) {
+		if err := s.learnTimeouts(); err != nil {
 			return a, err
 		}
-		seconds, _ := strconv.ParseInt(rows[0][0], 10, 64) // it is a number
-		s.limit = seconds * 1e6
 	}
 	if _, err := s.Write(request); err != nil || request[headerSize] == longData {
 		return engine.Answer{}, err
@@ -184,7 +195,7 @@ func (s *session) Poll(bool) (engine.Answer, error) {
 	for patience, looks := time.Millisecond, 0; looks < 2; patience = min(2*patience, 20*time.Millisecond) {
 		answer, err := s.Await(s.cutter(s.underWay), patience)
 		if answer != nil || err != nil {
-			s.underWay = nil
+			s.underWay, s.lastUsed = nil, s.server.now
 			return s.judge(answer), err
 		}
 		transaction, err := s.server.transactionOf(s.client)
@@ -195,8 +206,8 @@ func (s *session) Poll(bool) (engine.Answer, error) {
 			looks = 0
 		}
 	}
-	if s.server.now < s.began+s.limit {
-		return engine.Answer{Wait: engine.ForLock, Alarm: s.began + s.limit}, nil
+	if alarm := s.began + cmp.Or(s.timeouts, new(timeouts)).lock; s.server.now < alarm {
+		return engine.Answer{Wait: engine.ForLock, Alarm: alarm}, nil
 	}
 	return engine.Answer{End: true, Failed: true, Guess: "it waits for a lock until its time is up"}, s.Close()
 }

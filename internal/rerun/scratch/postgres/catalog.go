@@ -145,6 +145,7 @@ type effect struct {
 	calls       bool // some function
 	racy        bool // see engine.Meaning
 	sleeps      bool
+	compares    bool // see engine.Meaning
 	byChance    bool // chance or the server's own state may decide it
 	storesPick  bool // it may store such a value, or a random id, other than by a default
 	sessionLock int  // 1 if it takes an advisory lock that outlasts its transaction, and -1 if it frees one
@@ -213,6 +214,7 @@ func (c *catalog) effectOf(words []string) *effect {
 		fired = nil
 		visit(next)
 	}
+	e.compares = c.involves(words, e.writes, comparesClock)
 	e.byChance = c.involves(words, e.writes, c.isByChance)
 	e.storesPick = e.writes && c.involvesBy(words, c.triggers, func(words []string) bool { return slices.ContainsFunc(words, c.isUnfollowed) })
 	e.racy = e.writes && seen["select"] && seen["from"] && !seen["for"] && !seen["lock"]

@@ -39,6 +39,24 @@ func (m *image) findSkew() {
 	}
 }
 
+// boundSkew notes how far the offset may be out. The WAL places each commit only somewhere within its round trip.
+func (m *image) boundSkew(all []*transaction) {
+	m.state.Skew = m.recording.Skew()
+	for _, t := range all {
+		if last := t.last(); m.fromWAL && t.committedAt != 0 && !last.Unanswered {
+			m.state.Skew = min(m.state.Skew, last.Answered-last.Sent)
+		}
+	}
+}
+
+// comparesClock reports whether some words may compare the clock with a time. Those of a view or a function are in no order.
+func comparesClock(words []string) bool {
+	if where := slices.Index(words, "where"); where >= 0 && words[0] != "select" && !slices.IsSorted(words) {
+		words = words[where:] // before that, a write only stores the time
+	}
+	return slices.ContainsFunc(words, stores.ReadsClock) && slices.ContainsFunc(words, inequality.MatchString)
+}
+
 // findStoreClocks gives each transaction the very now() that it had, if a recorded answer shows a time at which it was beginning.
 func (m *image) findStoreClocks(all []*transaction) {
 	const brief = 100_000 // µs

@@ -246,7 +246,7 @@ func (d *decoder) execute(r *engine.Request, parse *pgproto3.Parse, bind *pgprot
 			detail.mayWrite, detail.sleeps = detail.mayWrite || effect.writes || effect.calls && d.image.catalog.tables == nil, detail.sleeps || effect.sleeps
 			r.Racy, r.Excludes = r.Racy || effect.racy, r.Excludes || effect.excludes
 			detail.byChance, detail.storesPick = detail.byChance || effect.byChance, detail.storesPick || effect.storesPick
-			r.Random = detail.byChance
+			r.Random, r.Compares = detail.byChance, r.Compares || effect.compares
 			detail.sessionLock = cmp.Or(effect.sessionLock, detail.sessionLock)
 			r.Values = append(r.Values, literals(words)...)
 		}

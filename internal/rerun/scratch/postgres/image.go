@@ -78,7 +78,8 @@ func (m *image) restore(ctx context.Context, e *Engine, latest int64) (err error
 	if err != nil {
 		return err
 	}
-	if err := m.applySettings(s, e.Settings); err != nil {
+	hasLimit := m.state.LacksSettings == nil || e.Settings["max_connections"] != ""
+	if err := errors.Join(m.applySettings(s, e.Settings), m.findMostConnections(s, hasLimit)); err != nil {
 		return err
 	}
 	if m.catalog, err = readCatalog(s); err != nil {
@@ -106,6 +107,7 @@ func (m *image) restore(ctx context.Context, e *Engine, latest int64) (err error
 	if slices.ContainsFunc(m.recording.Conns, func(c *engine.Conn) bool { return c.IsOlderThanLog() && c.Preamble == nil && len(c.Requests) > 0 }) {
 		m.state.LacksSettings = &engine.Doubt{Why: "the settings of the connections from before the window were not kept", Remedy: "build the services with a later release"}
 	}
+	m.boundSkew(all)
 	m.findStoreClocks(all)
 	m.findOlderLocks()
 	m.findPool(all)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"reprise.dev/reprise/internal/rerun/scratch/engine"
@@ -26,6 +27,18 @@ func (m *image) applySettings(s *server, declared map[string]string) error {
 	m.state.LacksSettings = nil
 	m.lacksZone = m.lacksZone && !setsTimeZone(declared)
 	return nil
+}
+
+// findMostConnections notes the server's limit: that of its files if they are the real one's, or else the default.
+func (m *image) findMostConnections(s *server, isInFiles bool) error {
+	const usual, reserved = 100, 3
+	rows, err := s.query("template1", "select setting from pg_file_settings where name = 'max_connections' order by seqno desc")
+	most := usual
+	if isInFiles && len(rows) > 0 {
+		most, _ = strconv.Atoi(rows[0][0]) // the server has taken it
+	}
+	m.state.MostConnections = max(most-reserved, 1)
+	return err
 }
 
 // toldSettings are those that a server tells each client as it logs in, and that its configuration can change.

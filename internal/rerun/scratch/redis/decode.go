@@ -125,6 +125,7 @@ func (d *decoder) decode(r *engine.Request) {
 		r.Asks = r.Bytes
 	}
 	r.Timed, r.Lifetimes = d.image.calls(args, timed), d.image.lifetimes(args, r.ClientClock)
+	r.Dated, r.Compares = d.image.givesDeadline(args), name == "time"
 	// The copy's clock is the rerun's, and what a client asks about its own connection decides nothing.
 	detail.picks = d.image.picks(args) || command.varies && !r.Timed && !slices.Contains(aboutServer, name)
 	r.Random = detail.picks && unordered[name] == 0 || r.Timed
@@ -155,7 +156,7 @@ func (d *decoder) followTransaction(r *engine.Request, name string) {
 		d.queuing = true
 	case name == "exec":
 		r.Subjects, r.Changes, r.Defines, r.Values, r.Ends = t.Subjects, t.Changes, t.Defines, t.Values, true
-		r.Asks, r.Lifetimes, r.Timed, r.Random = t.Asks, t.Lifetimes, t.Timed, t.Random
+		r.Asks, r.Lifetimes, r.Timed, r.Random, r.Dated = t.Asks, t.Lifetimes, t.Timed, t.Random, t.Dated
 		detailOf(r).picks = d.picks
 		r.Text = stores.Quote("exec, on " + strings.Join(slices.Compact(slices.Clone(t.Values)), " "))
 		fallthrough
@@ -165,6 +166,7 @@ func (d *decoder) followTransaction(r *engine.Request, name string) {
 		t.Subjects, t.Changes = slices.Concat(t.Subjects, r.Subjects), slices.Concat(t.Changes, r.Changes)
 		t.Defines, t.Values = slices.Concat(t.Defines, r.Defines), slices.Concat(t.Values, r.Values)
 		t.Asks, t.Lifetimes = append(t.Asks, r.Asks...), append(t.Lifetimes, r.Lifetimes...)
+		t.Dated = t.Dated || r.Dated
 		t.Timed, t.Random, d.picks = t.Timed || r.Timed, t.Random || r.Random, d.picks || detailOf(r).picks
 		r.Subjects, r.Changes, r.Defines, r.Repeatable, detailOf(r).queued = nil, nil, nil, false, d.queuing
 	}

@@ -39,15 +39,16 @@ type image struct {
 	counters   map[string]bool       // with no snapshot, those that were 0 or did not exist; see existenceOf
 	picked     map[string]string     // by subject, a recorded script or transaction that wrote it after a random pick
 
-	mu           sync.Mutex
-	reference    *server // is asked about commands, and holds no data that a rerun sees
-	flags        map[string][]string
-	descriptions map[string]description
+	mu             sync.Mutex
+	reference      *server // is asked about commands, and holds no data that a rerun sees
+	flags          map[string][]string
+	descriptions   map[string]description
+	savedDeadlines map[string]int64 // see loadDeadlines
 }
 
 // Restore is for engine.Engine.
 func (e *Engine) Restore(ctx context.Context, recording *engine.Recording, latest int64) (engine.Image, error) {
-	m, err := e.newImage(ctx, recording, engine.State{At: recording.Start(), Offset: recording.ClockOffset(), HasKeys: true})
+	m, err := e.newImage(ctx, recording, engine.State{At: recording.Start(), Offset: recording.ClockOffset(), Skew: recording.Skew(), HasKeys: true})
 	if err != nil {
 		return nil, err
 	}
@@ -249,6 +250,10 @@ func (m *image) Start(ctx context.Context) (engine.Server, error) {
 	}
 	s, err := m.start(ctx, dir)
 	if err != nil {
+		return nil, err
+	}
+	if err := s.loadDeadlines(); err != nil {
+		s.Close()
 		return nil, err
 	}
 	for _, script := range m.scripts {

@@ -27,8 +27,9 @@ type server struct {
 	clock       *jail.Clock
 	admin       *client
 	clients     []*client
-	writes      map[string]int  // by subject
-	defined     map[string]bool // the subjects that have been set whole
+	writes      map[string]int   // by subject
+	defined     map[string]bool  // the subjects that have been set whole
+	deadlines   map[string]int64 // by subject; see deadlines.go
 	usage       usage
 	tallies     map[string]*tally // by subject; see counts.go
 }
@@ -36,7 +37,7 @@ type server struct {
 // start runs a server in a folder, and waits until it has loaded the snapshot there.
 func (m *image) start(ctx context.Context, dir string) (s *server, err error) {
 	sockets := path.Dir(dir) + "/sockets"
-	s = &server{image: m, ctx: ctx, dir: dir, socket: sockets + "/redis", writes: map[string]int{}, defined: map[string]bool{}, tallies: map[string]*tally{}, usage: usage{sizes: map[string]int64{}, database: "0"}}
+	s = &server{image: m, ctx: ctx, dir: dir, socket: sockets + "/redis", writes: map[string]int{}, defined: map[string]bool{}, deadlines: map[string]int64{}, tallies: map[string]*tally{}, usage: usage{sizes: map[string]int64{}, database: "0"}}
 	if s.clock, err = m.jail.NewClock(dir); err != nil {
 		return nil, err
 	}
@@ -200,6 +201,7 @@ func (s *session) Send(r *engine.Request, _ engine.Likeness) (engine.Answer, err
 		err = s.server.measure(r, true)
 		answer.Held = s.server.usage.held
 	}
+	err = errors.Join(err, s.server.followDeadlines(r, &answer))
 	if strings.HasPrefix(string(answer.Bytes), "-NOSCRIPT") && !s.server.isUnloaded(r) || strings.HasPrefix(string(answer.Bytes), "-ERR unknown command") {
 		answer.Guess = "the copy says: " + string(parse(answer.Bytes).Text)
 	}
