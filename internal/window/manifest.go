@@ -109,6 +109,9 @@ type Manifest struct {
 	supply  Supply // of an excerpt
 }
 
+// StatedFrom is when the window's user was told that it begins.
+func (m *Manifest) StatedFrom() int64 { return max(m.From, m.SearchedFrom) }
+
 // A Doubt is a run of answers in a rerun that the real world might not have given.
 type Doubt struct {
 	Process string         `json:"process"`

@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The recorded id was given whatever the order of the writes.
 
-**Fix.** Once that order has changed, an upsert gets an id as the server makes one: of the rerun's clock, and of a counter beyond the recorded ones. Where the copy must make the id itself, the answer is a guess.
+**Fix.** Once that order has changed, an upsert gets an id as the server makes one: of the rerun's clock, and of a counter beyond the recorded ones. Where the copy must make the id itself, the answer is a guess. PostgreSQL had the same flaw with a default UUID that sorts by time, which is now made anew too.
 
 **Test.** `TestACopyOfMongoDBGivesTheRealAnswerOrAGuess`.
 

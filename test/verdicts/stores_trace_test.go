@@ -7,12 +7,14 @@ import (
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"reprise.dev/reprise/internal/query/trace"
+	"reprise.dev/reprise/internal/window"
 )
 
 // securePostgres has a running server accept TLS too.
@@ -86,10 +88,14 @@ func TestTracesCrossAProxyAndNameTheOperationsOfStores(t *testing.T) {
 
 	// A history with no window has the statements, which do not hold its text. One of them can then be delayed.
 	type told struct {
+		From   time.Time
 		Events []operation
 		Traces []trace.Trace
 	}
 	story := list[told](f, "history", requests[0], "--around", from.UTC().Format(time.RFC3339Nano), "--gap", "1s", "-o", "story")[0]
+	if w, err := window.Open(filepath.Join(f.dir, "story")); err != nil || w.StatedFrom() != story.From.UnixMicro() {
+		t.Errorf("the history is from %v, and a backup is dated by another time: %v", story.From, err)
+	}
 	i := slices.IndexFunc(story.Events, func(o operation) bool { return o.Kind == "deliver" && o.Method == "SELECT flights" })
 	if i < 0 || len(story.Traces) != 1 {
 		t.Fatalf("the history is %+v", story)

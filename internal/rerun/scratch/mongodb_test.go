@@ -2,6 +2,7 @@ package scratch
 
 import (
 	"encoding/binary"
+	"errors"
 	"os"
 	"slices"
 	"strings"
@@ -109,5 +110,27 @@ func TestACopyOfMongoDBGivesTheRealAnswerOrAGuess(t *testing.T) {
 				t.Errorf("the answers are %q, and the guesses %q", answers, guesses)
 			}
 		})
+	}
+}
+
+func TestACommandThatALimitedUserOfMongoDBIsNotSeenToMakeIsAGuess(t *testing.T) {
+	needs.Programs(t)
+	for role, isGuess := range map[string]bool{"readWrite": false, "read": true} {
+		dump := t.TempDir()
+		user := asBSON(t, `{'_id': 'shop.app', 'user': 'app', 'db': 'shop', 'credentials': {}, 'roles': [{'role': '`+role+`', 'db': 'shop'}]}`)
+		if err := errors.Join(os.Mkdir(dump+"/admin", 0o700), os.WriteFile(dump+"/admin/system.users.bson", user, 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		read, write := request("", 1, 2, 0), request("", 3, 4, 0)
+		read.Bytes, read.Answer = asMongoMessage(asBSON(t, `{'count': 'seats', '$db': 'shop'}`)), asMongoMessage(asBSON(t, `{'n': 0, 'ok': 1}`))
+		write.Bytes = asMongoMessage(asBSON(t, `{'insert': 'seats', 'documents': [{}], '$db': 'shop'}`))
+		image, err := (&mongodb.Engine{Dump: dump, Bindir: needs.MongoDB}).Restore(t.Context(), &engine.Recording{Requests: []*engine.Request{read}}, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer image.Close()
+		if image.Decoder(nil, nil)(write); image.DoubtAnswer(write, nil) != nil != isGuess || image.DoubtAnswer(read, nil) != nil {
+			t.Errorf("with the role %s, the doubt is %v", role, image.DoubtAnswer(write, nil))
+		}
 	}
 }

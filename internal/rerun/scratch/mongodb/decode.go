@@ -123,9 +123,12 @@ func (*image) Same(recorded *engine.Request, answer []byte) bool {
 func (*image) Reordered(*engine.Request, []byte) bool { return false }
 
 // DoubtAnswer is for engine.Image.
-func (*image) DoubtAnswer(r *engine.Request, _ []byte) *engine.Doubt {
+func (m *image) DoubtAnswer(r *engine.Request, _ []byte) *engine.Doubt {
 	if r.Random {
 		return &engine.Doubt{Why: "the store picks it at random, or reads its clock or its own state", Remedy: engine.ApplyLive}
+	}
+	if m.allowed != nil && r.IsAboutData() && !m.allowed[r.Statement] && detailOf(r).name != "getmore" {
+		return &engine.Doubt{Why: "some of the store's users have limited roles, and the recording does not show that this one may " + r.Statement, Remedy: engine.ApplyLive}
 	}
 	return nil
 }

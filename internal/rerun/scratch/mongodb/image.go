@@ -27,6 +27,8 @@ type image struct {
 	doubts      map[string]*engine.Doubt
 	// role has the fields in which a recorded hello tells of the server's replica set.
 	role bson.D
+	// allowed is set if the backup has a user who may not write all of a database. It has the Statements that the real server took.
+	allowed map[string]bool
 	// lastID is the greatest that the real server gave an upserted document.
 	lastID bson.ObjectID
 }
@@ -96,6 +98,16 @@ func (m *image) readCatalog(admin client) error {
 			err = errors.Join(err, m.noteCollection(admin, database, document(c)))
 		}
 	}
+	return errors.Join(err, m.readUsers(admin))
+}
+
+// readUsers notes whether the real server may refuse a service what it is not seen to do. The copy refuses nothing.
+func (m *image) readUsers(admin client) error {
+	writers := bson.A{"readWrite", "readWriteAnyDatabase", "dbOwner", "root"}
+	limited, err := admin.must("admin", "count", "system.users", "query", pairs("roles.role", pairs("$nin", writers)))
+	if number(field(limited, "n")) > 0 {
+		m.allowed = map[string]bool{}
+	}
 	return err
 }
 
@@ -137,6 +149,9 @@ func (m *image) learn(recording *engine.Recording, saved engine.Dating) {
 	for _, r := range recording.Requests {
 		if isHello(detailOf(r).Body) {
 			m.noteRole(r.Answer)
+		}
+		if m.allowed != nil && number(field(bodyOf(r.Answer), "ok")) == 1 {
+			m.allowed[r.Statement] = true
 		}
 		for _, id := range upsertedIDs(bodyOf(r.Answer)) {
 			m.lastID = later(m.lastID, id)

@@ -265,5 +265,5 @@ func (m *image) DoubtAnswer(r *engine.Request, _ []byte) *engine.Doubt {
 	if r.Timed && m.state.LacksSettings != nil {
 		return &engine.Doubt{Why: "it reads the store's clock, whose time zone is not known", Remedy: m.state.LacksSettings.Remedy}
 	}
-	return nil
+	return m.doubtRights(r)
 }

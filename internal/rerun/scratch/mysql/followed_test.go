@@ -95,3 +95,21 @@ func TestSettingsHaveTheirVariablesNamesAndBindInSimulatedTime(t *testing.T) {
 		}
 	}
 }
+
+func TestARightThatNothingShowsIsAGuess(t *testing.T) {
+	for known, want := range map[[2]bool][]bool{
+		{false, false}: {false, false, true, true, false}, // a dump
+		{true, false}:  {false, false, false, false, false},
+		{true, true}:   {false, true, true, true, true},
+	} {
+		m := &image{tables: map[string]bool{"cases": true, "audit": true}, rights: rights{known[0], known[1], map[[2]string]bool{}}}
+		recorded := meaningOf(m, "insert into cases values (1)")
+		recorded.Answer = packet(1, []byte{okay, 1, 0})
+		m.noteRights(recorded)
+		for i, sql := range []string{"insert into cases values (2)", "insert into audit values (2)", "delete from cases", "insert into cases values (2) on duplicate key update n = 1", "select n from audit"} {
+			if doubt := m.DoubtAnswer(meaningOf(m, sql), nil); doubt != nil != want[i] {
+				t.Errorf("with accounts %v, the doubt about %s is %v", known, sql, doubt)
+			}
+		}
+	}
+}

@@ -25,6 +25,7 @@ type image struct {
 	events     []string
 	runsEvents bool
 	doubts     map[string]*engine.Doubt
+	rights     rights
 	// doubtOfAll is about every table, or nil.
 	doubtOfAll *engine.Doubt
 }
@@ -50,6 +51,7 @@ func (e *Engine) Restore(ctx context.Context, recording *engine.Recording, lates
 		return nil, err
 	}
 	m := &image{tables: map[string]bool{}, uses: map[string][]string{}, routines: map[string]bool{}, doubts: map[string]*engine.Doubt{}}
+	m.rights.shown = map[[2]string]bool{}
 	m.state = engine.State{At: saved.From, Offset: recording.ClockOffset(), Skew: recording.Skew(), Dating: &saved}
 	if e.Settings == nil {
 		m.state.LacksSettings = lacksSettings
@@ -89,6 +91,9 @@ func (m *image) restore(ctx context.Context, e *Engine, database string) (err er
 	}
 	if err == nil {
 		err = m.readCatalog(s.admin)
+	}
+	if err == nil && e.Snapshot != "" {
+		m.readAccounts(s.admin)
 	}
 	if err != nil {
 		return err
@@ -226,7 +231,7 @@ func (m *image) learn(recording *engine.Recording, saved engine.Dating) {
 		}
 	}
 	for _, r := range recording.Requests {
-		if r.Omitted && !r.Restored {
+		if m.noteRights(r); r.Omitted && !r.Restored {
 			m.doubtOfAll = older
 		}
 		for _, subject := range r.Changes {

@@ -14,9 +14,10 @@ import (
 func (b *bench) expectDoubts(want map[string]string) {
 	b.Helper()
 	for sql, text := range want {
-		r, why := b.request(sql), ""
-		if doubt := b.image.DoubtAnswer(r, b.send(sql, engine.Likeness{}).Bytes); doubt != nil {
-			why = doubt.Why
+		r, answer := b.request(sql), b.send(sql, engine.Likeness{})
+		why := answer.Guess
+		if doubt := b.image.DoubtAnswer(r, answer.Bytes); doubt != nil {
+			why += doubt.Why
 		}
 		for _, subject := range r.Subjects {
 			if doubt := b.image.Doubt(subject, began+1e6); doubt != nil {
@@ -73,21 +74,26 @@ func TestEveryFunctionThatTheServerCallsVolatileIsFollowedOrAGuess(t *testing.T)
 }
 
 func TestADumpDoesNotGiveTheRowThatALimitMeetsFirst(t *testing.T) {
-	b := newBench(t, `create table jobs (id int primary key, queue int); insert into jobs values (1, 1), (2, 1);
+	b := newBench(t, `create table jobs (id int primary key, queue int); insert into jobs values (1, 1), (2, 1), (3, 3);
 		create view next as select id from jobs limit 1;`)
 	const lie = "order in which they lie"
 	b.expectDoubts(map[string]string{
-		"select id from jobs where queue = 1 limit 1":                        lie,
-		"select id from jobs fetch first row only":                           lie,
-		"update jobs set queue = 1 where id = (select id from jobs limit 1)": lie,
-		"select (select id from jobs limit 1) from jobs order by id":         lie,
-		"select id from next": lie,
-		"select id from jobs where queue = 1 order by id limit 1":              "",
-		"select queue from jobs where id = 1 limit 1":                          "",
-		"select id from jobs where queue = 2 limit 1":                          "",
-		"select id from jobs limit 10":                                         "",
-		"select 1 from jobs limit 1":                                           "",
-		"select count(*) from jobs where exists (select id from jobs limit 1)": "",
+		"select id from jobs where queue = 1 limit 1":                            lie,
+		"select id from jobs fetch first row only":                               lie,
+		"update jobs set queue = queue where id = (select id from jobs limit 1)": lie,
+		"select (select id from jobs limit 1) from jobs order by id":             lie,
+		"select id from jobs order by queue limit 1":                             lie,
+		"select id from jobs order by queue limit 1 for update":                  lie,
+		"select id from jobs order by queue desc limit 1":                        "",
+		"select id from jobs order by id limit 1 for update":                     "",
+		"select id from jobs where queue = 3 limit 1":                            "",
+		"select id from next":                                                    lie,
+		"select id from jobs where queue = 1 order by id limit 1":                "",
+		"select queue from jobs where id = 1 limit 1":                            "",
+		"select id from jobs where queue = 2 limit 1":                            "",
+		"select id from jobs limit 10":                                           "",
+		"select 1 from jobs limit 1":                                             "",
+		"select count(*) from jobs where exists (select id from jobs limit 1)":   "",
 	})
 }
 
@@ -131,6 +137,33 @@ func TestANewStatementHasItsRowsOnlyIfItGivesAKeptColumnAKeptValue(t *testing.T)
 		r := &engine.Request{Conn: b.conn, Bytes: encode(&pgproto3.Parse{Query: sql}, &pgproto3.Bind{Parameters: [][]byte{[]byte("s1"), []byte("hamburg")}}, &pgproto3.Execute{}, &pgproto3.Sync{})}
 		if b.decode(r); kept.Lacks(r) != "" != lacks {
 			t.Errorf("%s lacks %q", sql, kept.Lacks(r))
+		}
+	}
+}
+
+func TestALimitsRivalsAreCountedWithItsParameters(t *testing.T) {
+	b := newBench(t, "create table jobs (id int, queue int); insert into jobs values (1, 1), (2, 1), (3, 3);")
+	b.send("begin", engine.Likeness{})
+	for _, order := range []string{"", "order by queue"} {
+		for queue, isGuess := range map[string]bool{"1": true, "3": false} {
+			parse, bind := &pgproto3.Parse{Query: "select id from jobs where queue = $1 " + order + " limit $2"}, &pgproto3.Bind{Parameters: [][]byte{[]byte(queue), []byte("1")}}
+			r := &engine.Request{Conn: b.conn, Bytes: encode(parse, bind, &pgproto3.Execute{}, &pgproto3.Sync{})}
+			b.decode(r)
+			if a, err := b.session.Send(r, engine.Likeness{}); err != nil || a.Failed || a.Guess != "" != isGuess {
+				t.Errorf("queue %s %s gives %+v, %v", queue, order, a, err)
+			}
+		}
+	}
+}
+
+func TestAnIDThatIsInOrderOfTimeIsNotGivenAgainAfterOtherWrites(t *testing.T) {
+	const insert, id = "insert into claims default values returning id", "8e0d2b1c-0000-4000-8000-000000000001"
+	for maker, isKept := range map[string]bool{"gen_random_uuid": true, "uuid_by_time": false} {
+		b := newBench(t, `create function uuid_by_time() returns uuid language sql as
+			$$ select (lpad(to_hex(extract(epoch from clock_timestamp())::bigint), 12, '0') || left(md5(random()::text), 20))::uuid $$;
+			create table claims (id uuid default `+maker+"());", insert, id)
+		if answer := b.send(insert, engine.Likeness{Twin: b.conn.Requests[1]}); strings.Contains(string(answer.Bytes), id) != isKept {
+			t.Errorf("with %s, the answer is %q", maker, answer.Bytes)
 		}
 	}
 }

@@ -30,7 +30,8 @@ type detail struct {
 	statements     int
 	words          []string // of its last statement
 	parse          *pgproto3.Parse
-	formats        []int16 // of its last statement's results
+	bind           *pgproto3.Bind // or nil
+	formats        []int16        // of its last statement's results
 	pins           []pin
 	asks, changes  []engine.Part // see rows.go
 }
@@ -226,7 +227,7 @@ func (d *decoder) execute(r *engine.Request, parse *pgproto3.Parse, bind *pgprot
 	detail.asks, detail.changes = append(detail.asks, asks...), append(detail.changes, changes...)
 	statements, settings := parsed.statements, 0
 	for i, words := range statements {
-		detail.statements, detail.words, detail.parse = detail.statements+1, words, parse
+		detail.statements, detail.words, detail.parse, detail.bind = detail.statements+1, words, parse, bind
 		verb, effect := words[0], parsed.effects[i]
 		r.Repeatable = r.Repeatable && !effect.writes && !effect.sleeps && (verb == "select" || verb == "with")
 		switch {

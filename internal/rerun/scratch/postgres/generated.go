@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -162,7 +163,7 @@ func (p *pinner) addPin(d *detail, g *generator, database string, rows [][][]byt
 	isBinary := formatOf(d.formats, column) == 1
 	if g.random {
 		g.pinned = true
-		d.pins = append(d.pins, pin{g.sequence, int64(len(p.values[database]) + 1), true})
+		d.pins = append(d.pins, pin{g.sequence, int64(len(p.values[database]) + 1), !p.server.catalog.involves(slices.Concat(stores.Words(g.expression)...), false, isByTime)})
 		for _, row := range rows {
 			text := string(row[column])
 			if isBinary && g.typeName == "uuid" {
@@ -177,6 +178,13 @@ func (p *pinner) addPin(d *detail, g *generator, database string, rows [][][]byt
 		d.pins = append(d.pins, pin{g.sequence, n, false})
 		g.pinned = true
 	}
+}
+
+var timedID = regexp.MustCompile(`^uuid_?(generate_)?v[167]`)
+
+// isByTime reports whether some words may make an id that sorts by when it was made.
+func isByTime(words []string) bool {
+	return slices.ContainsFunc(words, func(word string) bool { return stores.ReadsClock(word) || timedID.MatchString(word) })
 }
 
 // prepare replaces a database's random defaults, and sets each of its sequences to where it was.
