@@ -59,10 +59,18 @@ func matchesInParts(m *inspect.Message, pattern *regexp.Regexp) (found []symptom
 	return found
 }
 
+// headOf returns the head of a message that has one, and a body in parts.
+func headOf(m *inspect.Message) string {
+	if m.Part || len(m.Later) == 0 {
+		return ""
+	}
+	head, _, _ := strings.Cut(*m.Body, "\n\n")
+	return head
+}
+
 // isOfRecords reports whether a body may be a stream of records. One whose head gives its length is a single document.
 func isOfRecords(m *inspect.Message) bool {
-	head, _, _ := strings.Cut(*m.Body, "\n\n")
-	return m.Part || !strings.Contains(head, "\nContent-Length: ")
+	return !strings.Contains(headOf(m), "\nContent-Length: ")
 }
 
 // An item is a request or a reply of a gRPC call.
@@ -79,9 +87,12 @@ func isItem(m *inspect.Message) bool {
 
 // turns are the requests of one call, as far as its replies need them.
 type turns struct {
-	owned      bool   // the story opened it
-	unanswered []bool // whether each is the story's, if every request has one reply
-	last       bool   // likewise, of the latest
+	owned         bool   // the story opened it
+	story, others bool   // whose requests it has had
+	unanswered    []bool // whether each is the story's, if every request has one reply
+	surplus       bool   // it has had more replies than requests, so that their order does not say what each answers
+	// byOrder are the matches that were given to the story, or to others, by that order alone.
+	byOrder []symptom
 }
 
 // take notes an item. Of a reply, it reports whether it surely answers the story, and whether it only may.
@@ -93,15 +104,32 @@ func (r *run) take(i item) (inStory, mayBe bool) {
 		r.turns[i.channel] = t
 	}
 	if !i.isReply {
-		t.unanswered, t.last = append(t.unanswered, i.inStory), i.inStory
+		t.unanswered, t.story, t.others = append(t.unanswered, i.inStory), t.story || i.inStory, t.others || !i.inStory
 		return false, false
 	}
-	if len(t.unanswered) == 0 {
-		return t.owned || t.last, false
-	}
 	story, others := slices.Contains(t.unanswered, true), slices.Contains(t.unanswered, false)
-	t.unanswered = t.unanswered[1:]
+	if t.surplus = t.surplus || len(t.unanswered) == 0; t.surplus {
+		story, others = t.story, t.others
+		r.unplace(t.byOrder)
+		t.byOrder = nil
+	} else {
+		t.unanswered = t.unanswered[1:]
+	}
 	return t.owned || story && !others, story && others
+}
+
+// notePlaced remembers a match that lacks the story's text, in a reply that take has placed.
+func (r *run) notePlaced(c channel, found symptom) {
+	if t := r.turns[c]; t != nil && !t.owned && t.story && t.others {
+		t.byOrder = append(t.byOrder, found)
+	}
+}
+
+func (r *run) unplace(matches []symptom) {
+	for _, match := range matches {
+		is := func(s symptom) bool { return s.ID == match.ID && s.Record.Time == match.Record.Time }
+		r.symptoms, r.unrelated, r.unplaced = slices.DeleteFunc(r.symptoms, is), slices.DeleteFunc(r.unrelated, is), append(r.unplaced, match)
+	}
 }
 
 // unplacedMatch objects if a run's only matches are replies that may be to the story or to another.

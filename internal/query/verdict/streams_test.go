@@ -33,6 +33,15 @@ func TestASymptomInAStreamIsOfItsOwnRecordAndTime(t *testing.T) {
 	}
 }
 
+func TestEveryRecordOfARequestIsOfTheStoryThatItsHeadNames(t *testing.T) {
+	body := "POST /manifest?id=SHP-1\n\nfirst\n"
+	upload := inspect.Message{Event: inspect.Event{Kind: inspect.Send, Method: new("POST /manifest")}, Body: &body, Later: []inspect.LaterPart{{Offset: len(body)}}}
+	body += alarmed.Symptom.String() + "\n"
+	if r := heard("SHP-1", upload); len(r.symptoms) != 1 {
+		t.Errorf("the story's symptoms are %v, and the others %v", r.symptoms, r.unrelated)
+	}
+}
+
 func TestASymptomInMaskedFramesIsMatched(t *testing.T) {
 	write := inspect.Message{Event: inspect.Event{Kind: inspect.Send, Method: new("")}, Body: new(`\x81\x8f`), Unframed: alarmed.Symptom.String() + " SHP-1"}
 	if r := heard("SHP-1", write); len(r.symptoms) != 1 {
@@ -43,7 +52,8 @@ func TestASymptomInMaskedFramesIsMatched(t *testing.T) {
 func TestAReplyOnASharedStreamIsTheStorysOnlyIfItAnswersThat(t *testing.T) {
 	// s is the story's request, o another's, a dot a reply, and ! one with the symptom.
 	for items, want := range map[string][]int{
-		"o.s!": {1, 0, 0}, "o.s.o!": {0, 0, 1}, "o.so!.": {0, 1, 0}, "o.s.!": {1, 0, 0}, "s.o!": {1, 0, 0},
+		"o.s!": {1, 0, 0}, "o.s.o!": {0, 0, 1}, "o.so!.": {0, 1, 0}, "s.o!": {1, 0, 0},
+		"o.s.!": {0, 1, 0}, "o..s.o.!.": {0, 1, 0}, "o.s!..": {0, 1, 0}, "o.!s.": {0, 0, 1},
 	} {
 		var messages []inspect.Message
 		for place, c := range items {

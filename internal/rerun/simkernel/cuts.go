@@ -65,15 +65,29 @@ func linksBetween(a, b *baseline.Life) (links []route) {
 	return links
 }
 
+// endOfTrip returns where a write went, or nil, and when it was read. One that is still held up as the window ends is never read.
+func endOfTrip(write *baseline.Write) (to *baseline.Opening, read int64) {
+	if write.From == nil {
+		return nil, 0
+	}
+	if write.To != nil {
+		return write.To, write.ReadAt
+	}
+	to = write.From.Peer
+	if to == nil || cmp.Or(to.ClosedAt, max(to.Life.LastAt, to.Life.SilentUntil))-write.Time < shortestCut {
+		return nil, 0
+	}
+	return to, never
+}
+
 func (w *World) findCuts() map[route][]cut {
 	trips, cuts := map[route]baseline.Trips{}, map[route][]cut{}
 	for _, p := range w.processes {
 		for _, write := range p.Writes {
-			if write.To == nil || write.From == nil {
-				continue
-			}
-			for _, link := range linksBetween(p.Life, write.To.Life) {
-				trips[link] = append(trips[link], baseline.Trip{Sent: write.Time, Latency: write.ReadAt - write.Time})
+			if to, read := endOfTrip(write); to != nil {
+				for _, link := range linksBetween(p.Life, to.Life) {
+					trips[link] = append(trips[link], baseline.Trip{Sent: write.Time, Latency: read - write.Time})
+				}
 			}
 		}
 	}

@@ -126,6 +126,7 @@ func TestACloseAcrossClustersTakesAsLongAsItDidLive(t *testing.T) {
 
 func TestALatencyThatTheRecordingDoesNotShowIsAGuess(t *testing.T) {
 	trip := func(sent, latency int64) baseline.Trip { return baseline.Trip{Sent: sent * ms, Latency: latency * ms} }
+	const unread, ends = 0, 6000
 	cut := baseline.Trips{trip(500, 40), trip(1000, 1500), trip(3000, 40)}
 	for name, c := range map[string]struct {
 		own, others baseline.Trips
@@ -138,6 +139,9 @@ func TestALatencyThatTheRecordingDoesNotShowIsAGuess(t *testing.T) {
 		"into it":                  {own: baseline.Trips{trip(100, 40)}, others: cut, sent: 1500, guess: "down"},
 		"after it":                 {own: baseline.Trips{trip(100, 40)}, others: cut, sent: 2600},
 		"beside one slow reader":   {own: baseline.Trips{trip(100, 40)}, others: append(baseline.Trips{trip(1200, 40)}, cut...), sent: 1500},
+		"into one that never ends": {own: baseline.Trips{trip(100, 40)}, others: baseline.Trips{trip(1000, unread)}, sent: 1500, guess: "down"},
+		"beside unread bytes":      {own: baseline.Trips{trip(100, 40)}, others: baseline.Trips{trip(1000, unread), trip(3000, 40)}, sent: 1500},
+		"before the last write":    {own: baseline.Trips{trip(100, 40)}, others: baseline.Trips{trip(5900, unread)}, sent: 1500},
 		"held as it was":           {own: cut, sent: 1000},
 		"after the only one, held": {own: cut[1:2], sent: 4000, guess: "held up at another time"},
 	} {
@@ -148,9 +152,14 @@ func TestALatencyThatTheRecordingDoesNotShowIsAGuess(t *testing.T) {
 			from.Life, to.Life, from.Peer, to.Peer, to.Trips = client, server, to, from, trips
 			client.Openings, server.Openings = append(client.Openings, from), append(server.Openings, to)
 			for _, trip := range trips {
-				client.Writes[uint64(len(client.Writes))] = &baseline.Write{Time: trip.Sent, From: from, To: to, ReadAt: trip.Sent + trip.Latency}
+				write := &baseline.Write{Time: trip.Sent, From: from}
+				if trip.Latency != unread {
+					write.To, write.ReadAt = to, trip.Sent+trip.Latency
+				}
+				client.Writes[uint64(len(client.Writes))] = write
 			}
 		}
+		server.LastAt = ends * ms
 		w, ps := changed(client, server)
 		s := w.network.sockets[client.Openings[0]]
 		ps[0].leftLog = true
