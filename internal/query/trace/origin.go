@@ -96,7 +96,7 @@ type Sleeper struct {
 func (t *Tracer) Sleeper(s *window.Segment, seq uint64) Sleeper {
 	found := t.lifeAt(s).work.Sleepers[seq]
 	if found.PC == 0 {
-		return Sleeper{}
+		return Sleeper{ID: found.ID}
 	}
 	return Sleeper{t.functionAt(s.Process, found.PC), found.ID}
 }

@@ -112,7 +112,7 @@ func (t Timers) Covers(old Timers, name string) bool {
 // sleepers returns who waited for each of a process's background timers between two times.
 func (t *timeline) sleepers(process string, from, to int64) (all []trace.Sleeper) {
 	for _, s := range t.between(from, to) {
-		if s.process.Name == process && s.kind == timer && s.call == nil && s.sleeper.Function != "" {
+		if s.process.Name == process && s.kind == timer && s.call == nil && s.sleeper != (trace.Sleeper{}) {
 			all = append(all, s.sleeper)
 		}
 	}
@@ -122,11 +122,14 @@ func (t *timeline) sleepers(process string, from, to int64) (all []trace.Sleeper
 // firesAgain reports whether a recorded background timer is among those that the rerun fires from a time on, if that can be told.
 func (s *silence) firesAgain(root *step, from int64) bool {
 	is := s.is.sleepers(root.process.Name, from, s.end)
-	if root.sleeper.Function == "" || s.changed.tracer == nil {
+	if root.sleeper == (trace.Sleeper{}) || s.changed.tracer == nil {
 		return true
 	}
 	if !s.change.Restarts(root.process) {
-		return slices.ContainsFunc(is, func(other trace.Sleeper) bool { return other.Function == root.sleeper.Function })
+		// A loop that sleeps, and that began before the checkpoint, is known only by its goroutine.
+		return slices.ContainsFunc(is, func(other trace.Sleeper) bool {
+			return other.Function == root.sleeper.Function && (other.Function != "" || other.ID == root.sleeper.ID)
+		})
 	}
 	was := s.was.sleepers(root.process.Name, root.time, s.end)
 	return CountTimers(is).Covers(CountTimers(was), TimerName(root.sleeper))

@@ -63,6 +63,14 @@ func TestABuildMustFireTheTimerThatRaisedTheSymptom(t *testing.T) {
 	}
 }
 
+// Two loops that sleep began before the checkpoint, so the recording has no names for them.
+func TestABuildMustFireAsManyTimersAsHadNoName(t *testing.T) {
+	old := CountTimers([]trace.Sleeper{{ID: 1}, {ID: 2}})
+	if both, one := (Timers{"main.sweep": 1, "main.beat": 1}), (Timers{"main.beat": 1}); !both.Covers(old, "") || one.Covers(old, "") {
+		t.Errorf("of %v, both cover: %v; one covers: %v", old, both.Covers(old, ""), one.Covers(old, ""))
+	}
+}
+
 func TestABuildIsNotCuredIfItsRivalsAreSpreadOtherwise(t *testing.T) {
 	const buy = "POST /buy?id=SEAT-1"
 	race := []entry{{10, abi.Deliver, 5, buy}, {15, abi.Deliver, 6, buy}, {30, abi.Send, 5, buy}, {35, abi.Send, 6, buy}, {36, abi.Output, 1, "DOUBLE BOOKING SEAT-1\n"}}

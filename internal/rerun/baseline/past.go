@@ -245,6 +245,7 @@ type Write struct {
 	From   *Opening // nil, with no Time, if only its reading was near the change
 	To     *Opening // that read it, if any did
 	ReadAt int64
+	Digest uint32 // of its bytes, or 0 with no Time
 	// ReadFrom and ReadTo are the offsets between which its reads took bytes.
 	ReadFrom, ReadTo int
 }

@@ -122,7 +122,7 @@ func (st *lifeScan) write(o *Opening, r *abi.Record) {
 			o.SegmentOption = int(e.Segment)
 		}
 		if o.tag(r); r.Flags&abi.Tagged != 0 && (!o.settled || r.Time >= st.from && r.Time <= st.until) {
-			st.Writes[r.Seq] = &Write{Time: r.Time, From: o}
+			st.Writes[r.Seq] = &Write{Time: r.Time, From: o, Digest: r.Digest}
 		}
 		if !o.settled && (r.Time <= st.until || !o.serves(r)) {
 			o.steps = append(o.steps, step{write: true, Input: Input{Record: *r}})

@@ -96,7 +96,11 @@ func (p *process) takeDelay(fits func(*Delay) bool) (Delay, bool) {
 	return Delay{}, false
 }
 
-const oneAtATime = "make one change, and then rerun that rerun with the other"
+// doubtMatch notes that a delay may have met another message than the one that it names.
+func (p *process) doubtMatch(seq uint64, d Delay) {
+	guess := p.doubt(seq, "the change", fmt.Sprintf("a message was taken for %v, and delayed, though it may be a like one", p.Process.Event(d.Seq)))
+	guess.Remedy = "make one change, and then rerun that rerun with the other"
+}
 
 // delayAgain makes r a delay of the change, if q would bring its message to a process that has left its log already.
 func (p *process) delayAgain(q *Question, r *abi.Record) bool {
@@ -123,7 +127,7 @@ func (p *process) delayAgain(q *Question, r *abi.Record) bool {
 		d.replace(r)
 		p.deferredOp(r.Time, func() {
 			if recorded.isDoubtful {
-				p.doubt(delivery.Seq, "the change", fmt.Sprintf("a message was taken for %v, and delayed, though it may be a like one", p.Process.Event(d.Seq))).Remedy = oneAtATime
+				p.doubtMatch(delivery.Seq, d)
 			} else if s == nil || s.twin != nil || s.peer != nil && s.peer.owner.leftLog || delivery.Flags&abi.Reply != 0 {
 				p.list(delivery.Seq, "the change", fmt.Sprintf("a message was taken for %v, and delayed, since it had the same method, and its bytes or its place", p.Process.Event(d.Seq)))
 			}
@@ -137,18 +141,23 @@ func (p *process) delayAgain(q *Question, r *abi.Record) bool {
 			p.approximate("the change", fmt.Sprintf("a request was taken for %v, and delayed, since it had the same bytes", p.Process.Event(d.Seq)))
 		}
 	case s != nil && baseline.IsRead(q.Op) && len(s.inbox) > 0 && s.firstInput() <= r.Time:
-		f := s.inbox[0]
-		d, ok := p.takeDelay(func(d *Delay) bool {
-			if d.Kind != abi.Read || !f.recorded {
-				return d.Kind == abi.Read && s.standsFor(&d.Record)
+		f, isDoubtful := s.inbox[0], false
+		d, ok := p.takeDelay(func(d *Delay) (fits bool) {
+			if d.Kind != abi.Read {
+				return false
+			} else if !f.recorded {
+				fits, isDoubtful = s.brings(&d.Record, r.Time)
+				return fits
 			}
 			return f.event == d.Seq || f.event == 0 && f.process == d.Peer && f.seq == d.Sent
 		})
 		if !ok {
 			return false
 		}
-		if !f.recorded {
-			p.approximate("the change", fmt.Sprintf("a message was taken for %v, and delayed, since it had the same place on its connection", p.Process.Event(d.Seq)))
+		if isDoubtful {
+			p.doubtMatch(p.seq, d)
+		} else if !f.recorded {
+			p.approximate("the change", fmt.Sprintf("a message was taken for %v, and delayed, since it had the same bytes, or the same place on its connection", p.Process.Event(d.Seq)))
 		}
 		s.name(r)
 		r.Kind, r.Data, r.Result = abi.Fault, fmt.Append(nil, "delay ", d.By), failure(unix.EAGAIN)

@@ -167,6 +167,31 @@ func (p *process) recordedAs(r *abi.Record, atHead bool) match {
 	return match{}
 }
 
+// brings is recordedAs for a protocol that has no hooks. It reports whether the next frame, which the model made, stands for a recorded read.
+func (s *socket) brings(read *abi.Record, now int64) (does, isDoubtful bool) {
+	f, p, isPlaced := s.inbox[0], s.owner, s.standsFor(read)
+	i := slices.IndexFunc(p.world.processes, func(sender *process) bool { return uint64(sender.Process.ID) == read.Peer })
+	if i < 0 || f.end || f.process != read.Peer || f.offset+f.read > 0 {
+		return isPlaced, false
+	}
+	sender := p.world.processes[i]
+	wanted, sum := sender.Writes[read.Sent], sender.Process.Checksum(f.bytes)
+	if wanted == nil || wanted.Digest == 0 || !isPlaced && sum != wanted.Digest {
+		return isPlaced, false
+	}
+	var isAnothers, hasPassed bool
+	for _, other := range sender.Writes {
+		if other != wanted && other.To != nil && other.To.Life == p.Life && other.ReadAt >= p.world.changedAt {
+			isAnothers = isAnothers || other.Digest == sum
+			hasPassed = hasPassed || read.Time < other.ReadAt && other.ReadAt <= now+modelError && now-read.Time > modelError
+		}
+	}
+	if sum == wanted.Digest {
+		return isPlaced || !isAnothers, isAnothers && hasPassed
+	}
+	return !isAnothers, hasPassed
+}
+
 // noteContent shows an event that the model has answered to the process's contents.
 func (p *process) noteContent(q *Question, r *abi.Record, payload []byte) {
 	if r.Kind == abi.Deliver {

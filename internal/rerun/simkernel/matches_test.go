@@ -76,3 +76,27 @@ func TestComputingThatTheRecordingLacksIsAGuess(t *testing.T) {
 		}
 	}
 }
+
+// The recording has two writes, and the change delays the first one's read. Another comes, late, in that one's place or in none.
+func TestADelayOfPlainBytesGoesToTheWriteThatHasThem(t *testing.T) {
+	for _, c := range []struct {
+		bytes                      string
+		isPlaced, does, isDoubtful bool
+	}{{"first", true, true, false}, {"first", false, true, false}, {"second", true, false, false}, {"new", true, true, true}, {"new", false, false, false}} {
+		accepted := opening(5, abi.Stream)
+		reader, sender := lifeOf("reader", "h", accepted), lifeOf("sender", "h")
+		if sender.Process.ID = 9; c.isPlaced {
+			accepted.Begun = []uint64{12}
+		}
+		_, ps := changed(reader, sender)
+		sender.Writes = map[uint64]*baseline.Write{
+			1: {To: accepted, ReadAt: 10 * ms, Digest: sender.Process.Checksum([]byte("first"))},
+			2: {To: accepted, ReadAt: 20 * ms, Digest: sender.Process.Checksum([]byte("second"))},
+		}
+		s := ps[0].world.network.sockets[accepted]
+		s.inbox = []*frame{{process: 9, bytes: []byte(c.bytes)}}
+		if does, isDoubtful := s.brings(&abi.Record{Seq: 12, FD: 5, Peer: 9, Sent: 1, Time: 10 * ms}, 30*ms); does != c.does || does && isDoubtful != c.isDoubtful {
+			t.Errorf("%+v: it is delayed: %v; that is doubtful: %v", c, does, isDoubtful)
+		}
+	}
+}
