@@ -81,7 +81,7 @@ If the story of `--about` is over before that gap begins, the rerun is made agai
 |---|---|---|
 | Messages | Are really sent, with the nearest recorded latency. Some are seen up to 1 ms late. Buffers have no limit. | Over 128 kB that stay unread for 25 ms, or less if the buffers' sizes were set; a write to an outside reader that was slow, or was never sent so much; bytes after a connection's tags have ended |
 | Timers, retries, new connections | Really happen, in simulated time, [also while a request is delayed](../../docs/faults.md#a-late-request). | |
-| A process's speed | It has the pace and the stalls that it had at that time, whatever it is now doing. Loops in assembly take no time. | Whatever follows, if it spent long in assembly live, or now computes for over 2 ms longer at a stretch |
+| A process's speed | It has the pace and the stalls that it had at that time, whatever it is now doing. Loops in assembly take no time. | Whatever follows, if it spent long in assembly live, or its computations of over 2 ms now add up to more |
 | Signals, kills, restarts | Happen at the recorded times. A restart is left out if the last life no longer ends. | A process that ends with no recorded restart; live faults that fired later |
 | Outside clients | Keep to their schedule, TLS included. One that waited for a reply on its connection waits again, for all of it. | Such a wait, unless the client speaks plain HTTP/1; a hang-up before a reply has ended; the requests on a connection that closes early |
 | Files and folders | Writes go to a scratch layer, which that process and its next life see. **The rerun ends** where a next life opens a file that was written in place and not mapped. | Bytes that the recording never read; files and names that only one run changed, or that another process shares; a look at another time, unless the recorded looks before and after agree; locks |

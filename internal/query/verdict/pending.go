@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 
 	"reprise.dev/reprise/internal/query/trace"
+	"reprise.dev/reprise/internal/query/work"
 )
 
 // Work may be under way with no call open: a retry that sleeps, a job in a channel, a timer that is set. A sweep may have yet to run.
@@ -28,11 +30,11 @@ func (l *logReader) notePending(s *step) {
 	}
 }
 
-// livePending returns the pending work of the processes that have not exited.
+// livePending returns the pending work of the processes that have not exited. It leaves out a context's deadline, since whatever waits for that is pending itself.
 func (t *timeline) livePending() []pendingWork {
 	return slices.DeleteFunc(slices.Clone(t.pending), func(w pendingWork) bool {
 		_, ended := t.ended[w.request.process.ID]
-		return ended
+		return ended || w.State == work.Armed && strings.HasPrefix(w.Function, "context.")
 	})
 }
 

@@ -18,11 +18,12 @@ func TestASymptomIsNotAbsentWhileNewWorkOfTheStoryIsPending(t *testing.T) {
 		was, is []trace.Work
 		objects bool
 	}{
-		"nothing is left":            {},
-		"a retry sleeps":             {nil, []trace.Work{retry}, true},
-		"a cache's timer is in both": {[]trace.Work{expiry}, []trace.Work{expiry}, false},
-		"a retry beside that":        {[]trace.Work{expiry}, []trace.Work{expiry, retry}, true},
-		"notes were lost":            {nil, []trace.Work{{State: work.Lost}}, true},
+		"nothing is left":             {},
+		"a retry sleeps":              {nil, []trace.Work{retry}, true},
+		"a cache's timer is in both":  {[]trace.Work{expiry}, []trace.Work{expiry}, false},
+		"a retry beside that":         {[]trace.Work{expiry}, []trace.Work{expiry, retry}, true},
+		"a deadline is not cancelled": {nil, []trace.Work{{State: work.Armed, Function: "context.WithDeadlineCause.func2"}}, false},
+		"notes were lost":             {nil, []trace.Work{{State: work.Lost}}, true},
 	} {
 		e := delayed(t, "SHP-1", []entry{{10, abi.Deliver, 5, order}, {20, abi.Send, 5, order}}, []entry{{110, abi.Deliver, 5, order}, {120, abi.Send, 5, order}})
 		for r, left := range map[*run][]trace.Work{e.recorded: c.was, e.changed: c.is} {

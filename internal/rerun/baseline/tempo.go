@@ -18,8 +18,8 @@ type Tempo struct {
 	stalls   []Stall  // in order
 	timeouts []Stall  // from the deadline of each wait that reached it, to the wait's end; in order
 
-	// checks counts those of plain Go since the last wait, and mostChecks is the greatest such count from then on.
-	checks, mostChecks uint64
+	// computations are the bursts from then on that were preempted several times, in order. The last may be shorter, and under way.
+	computations []computation
 
 	longSteps []longStep // in order
 	burst     Burst      // the last
@@ -34,6 +34,17 @@ type slowSlice struct {
 	gap     int64 // the time since the one before, less the stalls
 	excused bool  // it is the collector's, or has as many checks as plain Go may make
 }
+
+// A computation is the preemption checks that a process made between two waits.
+type computation struct {
+	Stall
+	checks, slices uint64
+	before         uint64 // the sum of the earlier ones' most
+	isOver         bool
+}
+
+// most adds a slice, since the last is not counted.
+func (c computation) most() uint64 { return c.checks + c.checks/c.slices }
 
 // An effort is some steps, and the time that they took.
 type effort struct{ time, steps int64 }
@@ -62,8 +73,38 @@ func (t *Tempo) SliceChecks() uint64 {
 // Computing estimates how long the process computes for a number of preemption checks.
 func (t *Tempo) Computing(checks uint64) int64 { return int64(checks * SliceTime / t.SliceChecks()) }
 
-// MostChecks is how many preemption checks the process is recorded to make between two waits, at most.
-func (t *Tempo) MostChecks() uint64 { return t.mostChecks }
+// LongChecks is about how many preemption checks the process is recorded to make in the long computations that are under way between two times, at most.
+func (t *Tempo) LongChecks(from, to int64) uint64 {
+	all := t.computations
+	first := sort.Search(len(all), func(i int) bool { return all[i].To >= from })
+	last := sort.Search(len(all), func(i int) bool { return all[i].From > to }) - 1
+	if last < first {
+		return 0
+	}
+	return all[last].before + all[last].most() - all[first].before
+}
+
+// noteComputing takes the event that ends a step which began at a time.
+func (t *Tempo) noteComputing(since int64, r *abi.Record) {
+	const long = 3 // slices; a rerun doubts twice that
+	n := len(t.computations)
+	isUnderWay := n > 0 && !t.computations[n-1].isOver
+	switch {
+	case r.Op == abi.OpWait && isUnderWay && t.computations[n-1].slices < long && t.computations[n-1].checks < long*UsualChecks:
+		t.computations = t.computations[:n-1]
+	case r.Op == abi.OpWait && isUnderWay:
+		t.computations[n-1].isOver = true
+	case r.Op == abi.OpPreempt && isUnderWay:
+		c := &t.computations[n-1]
+		c.To, c.checks, c.slices = r.Time, c.checks+r.Checks, c.slices+1
+	case r.Op == abi.OpPreempt && r.Time >= t.from:
+		c := computation{Stall: Stall{since, r.Time}, checks: r.Checks, slices: 1}
+		if n > 0 {
+			c.before = t.computations[n-1].before + t.computations[n-1].most()
+		}
+		t.computations = append(t.computations, c)
+	}
+}
 
 // Pace is the time from one event to the next, at about a time.
 func (t *Tempo) Pace(at int64) int64 {
@@ -131,8 +172,9 @@ func (t *Tempo) InAssembly(from, to int64) bool {
 // step notes how long it took from one event to the next, r, unless the process was waiting.
 // Only what is before until is kept in detail.
 func (t *Tempo) step(since int64, r *abi.Record, until int64) {
+	t.noteComputing(since, r)
 	if r.Op == abi.OpWait {
-		t.sinceSlow, t.checks = t.sinceSlow+r.Time-since, 0
+		t.sinceSlow += r.Time - since
 	}
 	if r.Op == abi.OpWait || r.Kind == abi.Checkpoint || r.Kind == abi.Exit {
 		return
@@ -147,12 +189,6 @@ func (t *Tempo) step(since int64, r *abi.Record, until int64) {
 	if r.Op != abi.OpPreempt { // a rerun may make more or fewer of those, so their time goes to the other steps
 		took.steps = 1
 		t.usual.add(effort{min(took.time, longestStep), 1})
-	}
-	if r.Op == abi.OpPreempt {
-		t.checks += r.Checks
-	}
-	if r.Time >= t.from {
-		t.mostChecks = max(t.mostChecks, t.checks)
 	}
 	if r.Time < t.from || since > until {
 		return

@@ -9,6 +9,7 @@ import (
 
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window/windowtest"
 )
 
 // Some requests come on one kept connection. In the rerun they come in another order, each in another's place, and with another reading of the clock.
@@ -60,19 +61,37 @@ func TestADelayAndRandomNumbersGoToTheRequestWithTheirBytes(t *testing.T) {
 	}
 }
 
+// The recording has two computations of 20 slices.
 func TestComputingThatTheRecordingLacksIsAGuess(t *testing.T) {
-	for slices, isGuess := range map[int]bool{3: false, 20: true} {
-		_, ps := changed(lifeOf("pricer", "h"))
+	for name, c := range map[string]struct {
+		slices  []int // of the rerun's
+		isGuess bool
+	}{
+		"as recorded, and many short ones": {[]int{20, 3, 3, 3, 3, 3, 3, 20}, false},
+		"both in a row":                    {[]int{40}, false},
+		"a longer one":                     {[]int{60}, true},
+		"a shorter one besides":            {[]int{20, 15, 20}, true},
+	} {
+		b := windowtest.New(t)
+		pricer := b.Start("pricer", 1)
+		change := pricer.Add(abi.Record{Kind: abi.Clock, Op: abi.OpClock})
+		for range 2 {
+			for range 20 {
+				b.Now += baseline.SliceTime
+				pricer.Add(abi.Record{Kind: abi.Poll, Op: abi.OpPreempt, Checks: baseline.UsualChecks})
+			}
+			pricer.Add(abi.Record{Kind: abi.Poll, Op: abi.OpWait})
+		}
+		_, ps := studied(t, b, change)
 		p := ps[0]
-		p.leftLog = true
-		for range 5 {
-			for range slices {
-				p.noteComputing(&Question{Record: abi.Record{Op: abi.OpPreempt, Checks: baseline.UsualChecks}}, new(abi.Record))
+		for _, n := range c.slices {
+			for range n {
+				p.noteComputing(&Question{Record: abi.Record{Op: abi.OpPreempt, Checks: p.Tempo.SliceChecks()}}, &abi.Record{Time: b.Now})
 			}
 			p.noteComputing(&Question{Record: abi.Record{Op: abi.OpWait}}, new(abi.Record))
 		}
-		if got := len(p.guesses()) > 0; got != isGuess {
-			t.Errorf("%d slices at a stretch are a guess: %v", slices, got)
+		if got := len(p.guesses()) > 0; got != c.isGuess {
+			t.Errorf("%s: it is a guess: %v", name, got)
 		}
 	}
 }

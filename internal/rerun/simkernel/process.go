@@ -46,13 +46,12 @@ type process struct {
 	varies         bool     // see Outcome.Varies
 	turnEnd
 
-	leftLog       bool   // it no longer follows its recorded log, and the model answers its calls
-	pace          int64  // after leaving: the time from its last event to its next, unless it waits
-	sliceBegan    int64  // its latest poll, recorded or not
-	computed      uint64 // the preemption checks of its whole slices since it last waited
-	hasServed     bool   // the model has given it a message
-	lookedAt      int64  // after leaving: when it last looked for input
-	running       bool   // it has had an answer, and its next question is not yet known
+	leftLog    bool  // it no longer follows its recorded log, and the model answers its calls
+	pace       int64 // after leaving: the time from its last event to its next, unless it waits
+	sliceBegan int64 // its latest poll, recorded or not
+	computing
+	lookedAt      int64 // after leaving: when it last looked for input
+	running       bool  // it has had an answer, and its next question is not yet known
 	leftAt        uint64
 	firstNewInput int64 // while in step: when the first input that its log lacks arrives
 	offset        int64 // after leaving: its monotonic clock, less the fleet's
