@@ -6,5 +6,5 @@ State: fixed
 **How it showed.** A unit failed its `ExecStartPre`, and changed state a few seconds later. The time between was broken for the whole fleet.
 **Cause.** An invocation in which nothing ran is dated by the unit's last change of state, with no length. The new rule that keeps the earlier start when the main process changes joined two such dates into a life.
 **Fix.** That rule applies only where something ran.
-**Test.** `TestAnInvocationInWhichNothingRanHasNoLength` in `internal/platform/systemd`.
+**Test.** `TestAnInvocationLastsOnlyWhileItsMainProcessMayHaveRun` in `internal/platform/systemd`.
 **Cost.** One condition.

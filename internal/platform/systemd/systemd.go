@@ -9,6 +9,7 @@ package systemd
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,6 +49,7 @@ type Units struct {
 	// These are for look alone.
 	quiet     map[string]settings // from quietUnits
 	filesRead time.Time
+	preparing map[string]time.Duration // the invocations whose main process had yet to start at the last look, and when that was
 
 	mu            sync.Mutex
 	since         time.Time             // as List was last told; nothing is looked up before that is known
@@ -176,18 +178,26 @@ func (u *Units) merge(logged []message, loaded map[string]properties, unloaded m
 		}
 		u.invocations[m.invocation] = in.with(m)
 	}
-	current := map[string]bool{}
+	current, prepared := map[string]bool{}, u.preparing
+	u.preparing = map[string]time.Duration{}
 	for _, unit := range loaded {
 		in := latestInvocation(unit)
 		if in.id == "" || in.start == 0 {
 			delete(u.invocations, in.id)
+			u.preparing[in.id] = asked
 			continue
+		}
+		if in.starting {
+			in.start = max(in.start, prepared[in.id])
 		}
 		old := u.invocations[in.id]
 		if in.end == 0 && old.end > asked { // it has ended since
 			in.end, in.killed = old.end, old.killed
 		}
-		if old.shown && old.start != old.end && old.start < in.start { // something ran, and another process has become its main one
+		if old.shown && old.start != old.end { // something ran, and another process may have become its main one
+			if in.start == in.end { // it had none, so the manager knows only when its state last changed
+				in.end, in.stopping = cmp.Or(old.end, in.end), true
+			}
 			in.start, in.starting = old.start, old.starting
 		}
 		u.invocations[in.id], current[in.id] = in, true

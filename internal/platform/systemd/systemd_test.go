@@ -94,14 +94,33 @@ func TestAUnitIsMissingOnlyIfItsMainProcessIsShownToHaveRunUnrecorded(t *testing
 	}
 }
 
-func TestAnInvocationInWhichNothingRanHasNoLength(t *testing.T) {
-	u := &Units{invocations: map[string]invocation{}}
-	for _, changed := range []string{"1000000", "9000000"} {
-		unit := properties{"InvocationID": {"a"}, "ActiveState": {"failed"}, "StateChangeTimestampMonotonic": {changed}}
-		u.merge(nil, map[string]properties{"shop-job.service": unit}, nil, 10*time.Second)
-	}
-	if in := u.invocations["a"]; in.start != in.end {
-		t.Errorf("it lasts from %v to %v", in.start, in.end)
+func TestAnInvocationLastsOnlyWhileItsMainProcessMayHaveRun(t *testing.T) {
+	// Each look is 10 s after the last. A number is a timestamp, in seconds.
+	const oneshot = "ExecStartPre=check ExecStart=first ExecStart=second InactiveExit=1 "
+	for name, c := range map[string]struct {
+		looks      []string
+		start, end float64
+	}{
+		"nothing ran":         {[]string{"ActiveState=failed StateChange=1", "ActiveState=inactive StateChange=19"}, 19, 19},
+		"no main process":     {[]string{"ActiveState=active InactiveExit=1", "ActiveState=deactivating StateChange=15", "ActiveState=inactive StateChange=29"}, 1, 15},
+		"a long preparation":  {[]string{oneshot + "SubState=start-pre", oneshot + "ExecMainStart=11", oneshot + "ExecMainStart=21 ExecMainExit=25"}, 10, 25},
+		"an unseen first one": {[]string{oneshot + "ExecMainStart=5 ExecMainExit=8"}, 1, 8},
+	} {
+		u := &Units{invocations: map[string]invocation{}}
+		for i, look := range c.looks {
+			unit := properties{"InvocationID": {"a"}}
+			for property := range strings.FieldsSeq(look) {
+				key, value, _ := strings.Cut(property, "=")
+				if microseconds(value) != 0 {
+					key, value = key+"TimestampMonotonic", value+"000000"
+				}
+				unit[key] = append(unit[key], value)
+			}
+			u.merge(nil, map[string]properties{"shop-job.service": unit}, nil, time.Duration(i+1)*10*time.Second)
+		}
+		if in := u.invocations["a"]; in.start.Seconds() != c.start || in.end.Seconds() != c.end {
+			t.Errorf("%s: it lasts from %v to %v", name, in.start, in.end)
+		}
 	}
 }
 
