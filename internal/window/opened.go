@@ -57,7 +57,8 @@ func (m *Manifest) Fulfils(opened *Manifest) bool {
 	// Ids are random, so one process in common is proof enough.
 	shared := slices.ContainsFunc(m.Processes, func(p *Process) bool { return named[p.ID] }) ||
 		slices.ContainsFunc(m.Missing, func(g Gap) bool { return named[g.ID] })
-	lacksAHost := slices.ContainsFunc(opened.Hosts, func(host string) bool { return !slices.Contains(m.Hosts, host) && !slices.Contains(m.Absent, host) })
+	// A selection promises nothing of the other hosts, and names those whose summaries happened to be read.
+	lacksAHost := len(opened.Only) == 0 && slices.ContainsFunc(opened.Hosts, func(host string) bool { return !slices.Contains(m.Hosts, host) && !slices.Contains(m.Absent, host) })
 	return (shared || len(named) == 0) && !lacksAHost && m.From == opened.From && m.To == opened.To && !m.lacksMoreThan(&promised)
 }
 

@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** A chunk is lost if a quorum lists it, or all that answered. A group whose lost chunks or retention cannot be read counts as unreadable. That showed that retention was never read while two recorders were silent: its first call used up the deadline. Readers now make both calls at once.
 
-**Test.** `TestTimeWhoseChunksAreGoneIsListedAsLost` in `internal/store/catalog`.
+**Test.** `TestTimeWhoseChunksAreGoneIsListedAsLost` and `TestAListingThatFailsIsNotAnEmptyOne` in `internal/store/catalog`.
 
 **Cost.** None.

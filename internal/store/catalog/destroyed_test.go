@@ -1,9 +1,12 @@
 package catalog
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +18,7 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/recorder/recordertest"
 	"reprise.dev/reprise/internal/store/retention"
@@ -185,4 +189,35 @@ func TestASealThatAnEarlierReleaseRelayedIsJudgedAgain(t *testing.T) {
 	s.expect(s.open(), 14, 15, seal.Lost)
 	s.expect(s.open(), 4, 5, seal.Sealed)
 	s.expect(s.open(), 24, 25, seal.Sealed)
+}
+
+// A failing is a network on which no listing of one topic is answered.
+type failing struct {
+	http.RoundTripper
+	topic string
+}
+
+func (f failing) RoundTrip(request *http.Request) (*http.Response, error) {
+	body := must.Get(io.ReadAll(request.Body))
+	request.Body = io.NopCloser(bytes.NewReader(body))
+	if request.URL.Path == api.RecorderListProcedure && bytes.Contains(body, []byte(f.topic)) {
+		return nil, errors.New("the link is cut")
+	}
+	return f.RoundTripper.RoundTrip(request)
+}
+
+func TestAListingThatFailsIsNotAnEmptyOne(t *testing.T) {
+	recordertest.InVirtualTime(t, func(t *testing.T) {
+		y := storeTenants(t, 2*minute, []tenant{{name: "booking"}})
+		y.publish(t, true)
+		for topic, fails := range map[string]bool{"no such topic": false, client.TopicLost: true, retention.TopicPins: true} {
+			cfg := *y.recorders.Config
+			cfg.Network = failing{cfg.Network, topic}
+			c := must.Get(Open(&cfg))
+			_, _, err := c.Pull(t.Context(), Request{Dir: t.TempDir(), Span: between(y.at(0.5), y.at(1)), Opens: true})
+			if c.Close(); (err != nil) != fails {
+				t.Errorf("opening while %q cannot be listed: %v", topic, err)
+			}
+		}
+	})
 }
