@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** The planner and the sealer did without the archive, so as never to wait for it, and stored their seals all the same.
 
-**Fix.** They judge with each archive's last mark, which is read in the background every ten minutes. An old mark will do, since those hosts joined before the rebuild. Reading it at every turn, as other readers do, would be several requests a second for each group.
+**Fix.** They judge with each archive's mark, and keep the last one while the archive is slow or away. The first fix [let a mark grow too old](TD4-group-seals-with-an-old-mark.md).
 
 **Test.** `TestRecordersSealNoTimeWithoutTheArchivesHosts` in `internal/store/catalog`.
 
-**Cost.** A recorder waits up to 20 s for the archive as it starts to judge, and stores no plan until it has read each mark once.
+**Cost.** A recorder waits up to 20 s for the archive when it first judges, and stores no plan until it has read each mark once.

@@ -114,13 +114,15 @@ func (c *Catalog) consult(ctx context.Context, i int) func(live seal.Manifest, f
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	answer := make(chan Copied, 1)
-	if c.marks != nil {
-		answer <- *c.marks[i].Load()
-	} else {
-		go func() { answer <- c.readMark(ctx, i) }()
+	if c.marks == nil {
+		group, bucket := c.groups[i], c.archives[i]
+		go func() { answer <- readMark(ctx, group, bucket) }()
 	}
 	return func(live seal.Manifest, failure error) Copied {
 		defer cancel()
+		if c.marks != nil {
+			answer <- c.keptMark(i)
+		}
 		timeout := optionalArchiveTimeout
 		if failure != nil {
 			timeout = reachTimeout

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"reprise.dev/reprise/internal/config"
@@ -36,9 +35,9 @@ type Catalog struct {
 	Dealer func() (*task.Dealer, error)
 
 	fleet     *client.Fleet
-	groups    []*client.Cluster        // the fleet's, and then stand-ins for any that were removed
-	archives  []*archive.Archive       // by group, or nil
-	marks     []atomic.Pointer[Copied] // by group, if they are read in the background; see openForGood
+	groups    []*client.Cluster  // the fleet's, and then stand-ins for any that were removed
+	archives  []*archive.Archive // by group, or nil
+	marks     *keptMarks         // nil unless it is a recorder's that goes on judging
 	caches    caches.Source
 	shared    *Shared // nil unless it is a task's
 	budget    *Budget // nil unless it is a recorder's

@@ -137,6 +137,16 @@ func TestTheArchiveStandsInForAGroup(t *testing.T) {
 	if got, err := c.newFetcher(v, Request{}, nil).one(ctx, m.log, []int{0, 1}); string(got) != "log" {
 		t.Errorf("its log is %q: %v", got, err)
 	}
+
+	// Once the group is out of the config, a recorder must not take the run-up that follows it for expired, and seal none of that.
+	settings.Clusters = slices.Clone(settings.Clusters)
+	settings.Clusters[0].Groups = nil
+	fleet := must.Get(client.Dial(&settings, config.RoleRecorder, "us"))
+	defer fleet.Close()
+	judge, stop, err := openForGood(ctx, fleet, settings.Recording)
+	must.Do(t, err)
+	defer stop()
+	must.Do(t, must.Get(judge.look(ctx)).checkKept(m.at+minute, m.at+2*minute))
 }
 
 func TestTheTimeThatARestoredGroupLacksIsListedAsLost(t *testing.T) {

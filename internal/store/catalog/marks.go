@@ -1,68 +1,105 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/store/archive"
 	"reprise.dev/reprise/internal/store/client"
 )
 
 // Recorders that were all emptied have forgotten their hosts, and the archive has not. Whoever stores seals must await
-// those hosts as readers do. But a recorder judges every second, and must neither wait for the bucket nor read it that often.
+// those hosts as readers do. But a recorder judges every second, and must not stop for a bucket that is slow or away.
 //
-// Invariant: it judges with the last mark that it has read. An old one will do, since the hosts that only the archive knows
-// joined before the recorders were emptied.
+// Invariant: while the archive answers, a recorder judges with a mark that was read since any rebuild of that cluster. It
+// may not have seen the rebuild, so the mark must be younger than one can take. Otherwise it has the last that it could read.
 
 const (
-	// markEvery is how often such a mark is read again, and markRetry how soon after a failure.
-	markEvery = 10 * time.Minute
-	markRetry = 10 * time.Second
+	// mainMarkAge is how long a main group's mark serves. The others' have no roster, and serve for otherMarkAge.
+	mainMarkAge  = 2 * time.Second
+	otherMarkAge = 10 * time.Minute
 )
 
-// openForGood returns a catalog for a recorder that judges until ctx ends, once each archive has answered or failed.
+// keptMarks are the last marks that were read of each group's archive.
+type keptMarks struct {
+	ctx     context.Context // of the readings, which outlast a look
+	reading sync.WaitGroup
+
+	mu     sync.Mutex
+	groups map[int]*keptMark // the first look may add some
+}
+
+type keptMark struct {
+	copied *Copied       // nil until the first reading has ended
+	until  time.Time     // when it is to be read again
+	ended  chan struct{} // that of the reading under way, if there is one
+	isSlow bool          // the last failed, or took longer than a look waits
+}
+
+// openForGood returns a catalog for a recorder that judges until ctx ends.
 func openForGood(ctx context.Context, fleet *client.Fleet, settings config.Recording) (_ *Catalog, stop func(), _ error) {
 	c, err := open(fleet, settings)
 	if err != nil {
 		return nil, nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	var first, watching sync.WaitGroup
-	c.hasAllGroups = true // it judges the present, which needs no group that was removed
-	c.marks = make([]atomic.Pointer[Copied], len(c.archives))
-	for i := range c.archives {
-		first.Add(1)
-		watching.Go(func() {
-			rest := c.renewMark(ctx, i)
-			for first.Done(); client.Sleep(ctx, rest); {
-				rest = c.renewMark(ctx, i)
-			}
-		})
-	}
-	first.Wait()
+	c.marks = &keptMarks{ctx: ctx, groups: map[int]*keptMark{}}
 	return c, func() {
 		cancel()
-		watching.Wait()
+		c.marks.reading.Wait()
 		c.closeArchives()
 	}, nil
 }
 
-// renewMark reads a group's, and returns when to do so again. A failure replaces no mark.
-func (c *Catalog) renewMark(ctx context.Context, i int) time.Duration {
-	ctx, cancel := context.WithTimeout(ctx, neededArchiveTimeout)
-	defer cancel()
-	copied := c.readMark(ctx, i)
-	if copied.Failure != nil {
-		c.marks[i].CompareAndSwap(nil, &copied)
-		return markRetry
+// keptMark returns a group's mark, and renews it if it is old. It waits for the first, and briefly for an archive that has been quick.
+func (c *Catalog) keptMark(i int) Copied {
+	marks := c.marks
+	marks.mu.Lock()
+	kept := cmp.Or(marks.groups[i], new(keptMark))
+	marks.groups[i] = kept
+	if kept.ended == nil && !time.Now().Before(kept.until) {
+		kept.ended = make(chan struct{})
+		group, bucket := c.groups[i], c.archives[i]
+		marks.reading.Go(func() { marks.renew(kept, group, bucket) })
 	}
-	c.marks[i].Store(&copied)
-	return markEvery
+	before := *kept
+	marks.mu.Unlock()
+	if before.copied == nil {
+		<-before.ended
+	} else if before.ended != nil && !before.isSlow {
+		select {
+		case <-before.ended:
+		case <-time.After(optionalArchiveTimeout):
+		}
+	}
+	marks.mu.Lock()
+	defer marks.mu.Unlock()
+	kept.isSlow = kept.isSlow || kept.ended != nil
+	return *kept.copied
 }
 
-func (c *Catalog) readMark(ctx context.Context, i int) Copied {
-	mark, err := c.archives[i].Mark(ctx)
-	return Copied{Mark: mark, Failure: err, of: c.groups[i].Title()}
+// renew reads a group's mark. A failure replaces none.
+func (marks *keptMarks) renew(kept *keptMark, group *client.Cluster, bucket *archive.Archive) {
+	ctx, cancel := context.WithTimeout(marks.ctx, neededArchiveTimeout)
+	defer cancel()
+	began, age := time.Now(), mainMarkAge
+	copied := readMark(ctx, group, bucket)
+	if copied.Failure == nil && !group.IsMain() {
+		age = otherMarkAge
+	}
+	marks.mu.Lock()
+	defer marks.mu.Unlock()
+	if copied.Failure == nil || kept.copied == nil {
+		kept.copied = &copied
+	}
+	close(kept.ended)
+	kept.until, kept.ended, kept.isSlow = began.Add(age), nil, copied.Failure != nil || time.Since(began) > optionalArchiveTimeout
+}
+
+func readMark(ctx context.Context, group *client.Cluster, bucket *archive.Archive) Copied {
+	mark, err := bucket.Mark(ctx)
+	return Copied{Mark: mark, Failure: err, of: group.Title()}
 }

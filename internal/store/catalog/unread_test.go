@@ -318,6 +318,27 @@ func TestRecordersSealNoTimeWithoutTheArchivesHosts(t *testing.T) {
 	}
 }
 
+// The judge is of another group, and so runs on while the main one is rebuilt.
+func TestAJudgeThatOutlivesARebuildLearnsTheArchivesHosts(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "us")
+	judge, stop, err := openForGood(t.Context(), s.recorders.Dial(config.RoleRecorder), s.recorders.Config.Recording)
+	must.Do(t, err)
+	defer stop()
+	must.Get(judge.look(t.Context()))
+	s.record("us", "old", 0, 10)
+	s.copy("us")
+	s.empty("us")
+	s.record("us", "new", 110, 120)
+	must.Eventually(t, "the judge to know the old host", func() error {
+		v, err := judge.look(t.Context())
+		if err == nil && v.manifests[0].Stored["old"] == 0 {
+			err = errors.New("it has an old mark")
+		}
+		return err
+	})
+}
+
 // A backlog is dated by its host's last promise, and the archive files its chunks under that minute.
 func TestALazyWindowFindsABacklogInTheArchive(t *testing.T) {
 	t.Parallel()
