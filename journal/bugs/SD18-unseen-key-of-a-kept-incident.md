@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The kept file listed only the keys that had been cut from the copy, and did not say that the copy never had the others.
 
-**Fix.** The file says that there was no backup, and lists the keys whose value is known. Any other is a guess until the run sets it whole.
+**Fix.** The file says that there was no backup, and lists the keys whose value is known. Any other is a guess until the run sets it whole. So is a new script that computes its keys, if any key was cut or unknown; scripts had been exempt.
 
 **Test.** `TestAKeptCopyWithNoSnapshotLacksTheKeysThatNoAnswerShowed`.
 

@@ -1,6 +1,7 @@
 package scratch
 
 import (
+	"crypto/sha1"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -114,13 +115,18 @@ func TestAKeptCopyWithNoSnapshotLacksTheKeysThatNoAnswerShowed(t *testing.T) {
 	defer c.Close()
 	var guessed []bool
 	cl := c.Attach(new(window.Process), nil, func(r simkernel.Reply) { guessed = append(guessed, r.Guess != "") }).(*fixtureClient)
-	for i, text := range []string{"get seen", "get unseen", "set unseen x", "get unseen", "keys *"} {
+	const given, computed = "return(redis.call('get',KEYS[1]))", "return(redis.call('get',KEYS[1]..'s'))"
+	byDigest := func(script string) string { return fmt.Sprintf("evalsha %x 1 seen", sha1.Sum([]byte(script))) }
+	for i, text := range []string{
+		"get seen", "get unseen", "set unseen x", "get unseen", "keys *",
+		"eval " + given + " 1 seen", byDigest(given), "eval " + computed + " 1 seen", byDigest(computed),
+	} {
 		r := command{text: text}.sentAt(int64(i + 1))
 		cl.decode(r)
 		cl.ask(r)
 		c.Advance(r.Sent + 900)
 	}
-	if want := []bool{false, true, false, false, true}; !slices.Equal(guessed, want) {
+	if want := []bool{false, true, false, false, true, false, false, true, true}; !slices.Equal(guessed, want) {
 		t.Errorf("the guesses are %v, want %v", guessed, want)
 	}
 }

@@ -39,7 +39,7 @@ var (
 	// followed matches the volatile functions that a copy does as the real server would: those of sequences, locks, the clock and the session.
 	followed = regexp.MustCompile(`^((next|set|curr|last)val|clock_timestamp|timeofday|pg_sleep\w*|pg_\w*advisory\w*|set_config|pg_notify)$`)
 	// ownState matches what tells of the server itself, though it is not volatile.
-	ownState = regexp.MustCompile(`^(random\w*|tablesample|xmin|pg_stat\w*|pg_locks|pg_backend_pid|(txid|pg)_current\w*|inet_(client|server)_\w+|pg_(postmaster_start|conf_load)_time)$`)
+	ownState = regexp.MustCompile(`^(tablesample|xmin|pg_stat\w*|pg_locks|pg_backend_pid|(txid|pg)_current\w*|inet_(client|server)_\w+|pg_(postmaster_start|conf_load)_time)$`)
 	makesID  = regexp.MustCompile(`^(gen_random|uuid_generate|uuidv)`)
 )
 

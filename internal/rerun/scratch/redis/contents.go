@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"reprise.dev/reprise/internal/rerun/scratch/engine"
 )
@@ -20,6 +21,7 @@ import (
 type loaded struct {
 	*image
 	contents engine.Contents
+	computes *sync.Map // by digest, whether each script that a run has sent may touch keys which it is not given
 }
 
 // Load is for engine.Loader.
@@ -38,16 +40,17 @@ func (e *Engine) Load(ctx context.Context, c engine.Contents, recording *engine.
 			m.known[subject] = true
 		}
 	}
-	return loaded{m, c}, nil
+	return loaded{m, c, new(sync.Map)}, nil
 }
 
 // Lacks is for engine.Loaded.
 func (l loaded) Lacks(r *engine.Request) string {
-	c := l.contents
+	c, keepsToKeys := l.contents, l.keepsToKeys(r)
 	for _, subject := range r.Subjects {
 		_, isOmitted := slices.BinarySearch(c.Omitted, checksum(subject))
 		switch {
-		case subject == everyKey && !isScript(r.Statement) && (len(c.Omitted) > 0 || c.OmitsMore):
+		case subject == everyKey && keepsToKeys:
+		case subject == everyKey && (len(c.Omitted) > 0 || c.OmitsMore):
 			return "only the keys that the incident touched were kept"
 		case isOmitted, c.OmitsMore && subject != everyKey && !slices.Contains(c.Held, subject) && !slices.ContainsFunc(c.Partial[everyKey].Values, isPartOf(subject)):
 			return "the incident did not touch " + subject + ", so that was not kept"
@@ -56,6 +59,35 @@ func (l loaded) Lacks(r *engine.Request) string {
 		}
 	}
 	return ""
+}
+
+// keepsToKeys reports whether a request runs a script that is seen to touch only the keys which it is given, or that the story ran too.
+func (l loaded) keepsToKeys(r *engine.Request) bool {
+	args := detailOf(r).args
+	if len(args) > 2 && args[0] == "script" && strings.EqualFold(args[1], "load") {
+		args = []string{"eval", args[2]}
+	}
+	digest := digestIn(args)
+	if digest == "" {
+		return false
+	}
+	if !strings.HasPrefix(args[0], "evalsha") {
+		l.computes.Store(digest, !l.declaresKeys(args))
+	}
+	computes, _ := l.computes.Load(digest) // the copy refuses one that it has not been sent
+	story := l.contents.Partial[everyKey]  // a file of 0.8 does not list its scripts
+	return computes != true || story == nil || slices.Contains(story.Statements, checksum(digest))
+}
+
+// digestIn returns that of the script which a command runs, or "".
+func digestIn(args []string) string {
+	switch {
+	case len(args) < 2 || !isScript(args[0]):
+		return ""
+	case strings.HasPrefix(args[0], "evalsha"):
+		return strings.ToLower(args[1])
+	}
+	return digestOf([]byte(args[1]))
 }
 
 func isPartOf(whole string) func(string) bool {
@@ -96,8 +128,12 @@ func (s *server) knownKeys() []string {
 // cut deletes the keys that a story does not reach, and notes what is left.
 func (s *server) cut(reach *engine.Reach, c *engine.Contents) error {
 	const mostOmitted = 100_000
-	touched := map[string]bool{}
+	touched, story := map[string]bool{}, new(engine.Rows)
+	c.Partial = map[string]*engine.Rows{everyKey: story}
 	for _, r := range reach.Requests {
+		if digest := digestIn(detailOf(r).args); digest != "" && !slices.Contains(story.Statements, checksum(digest)) {
+			story.Statements = append(story.Statements, checksum(digest))
+		}
 		for _, subject := range slices.Concat(r.Subjects, r.Changes) {
 			touched[subject] = subject != everyKey
 		}
@@ -127,6 +163,7 @@ func (s *server) cut(reach *engine.Reach, c *engine.Contents) error {
 			}
 		}
 	}
+	slices.Sort(story.Statements)
 	slices.Sort(c.Held)
 	slices.Sort(c.Omitted)
 	if len(c.Omitted) > mostOmitted { // a key is then known only if its name holds one of these
@@ -137,7 +174,7 @@ func (s *server) cut(reach *engine.Reach, c *engine.Contents) error {
 			}
 		}
 		slices.Sort(known)
-		c.Omitted, c.OmitsMore, c.Partial = nil, true, map[string]*engine.Rows{everyKey: {Values: known}}
+		c.Omitted, c.OmitsMore, story.Values = nil, true, known
 	}
 	return nil
 }
