@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The hooks found the same socket beneath every channel, and each channel numbered its exchanges from 1. Links go by connection, number and method.
 
-**Fix.** A wrapper that points to a session, which has the same connection and a map, is not seen through. For any other, the connection keeps who is numbering it. Once a second tries, none does, and its reads and writes are its messages, as with a multiplexer that hides the socket. HTTP/2 may still take over from HTTP/1.
+**Fix.** A wrapper that points to a session, which has the same connection and a table of channels, is not seen through. For any other, the connection keeps who is numbering it. Once a second tries, none does, and its reads and writes are its messages, as with a multiplexer that hides the socket. HTTP/2 may still take over from HTTP/1.
 Numbering all channels with one counter would not do: the two ends see them in different orders.
 
 **Test.** `TestUnwrap` in `internal/shim/rpc`, and "the channels of one connection are not numbered alike" in `TestRPCHooks`.

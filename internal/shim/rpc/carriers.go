@@ -83,7 +83,7 @@ func (c carriers) change(turn, from, to uint32) {
 
 func (c carriers) areSeveral() bool { return c.word != nil && c.word.Load()&multiplexed != 0 }
 
-// isChannel reports whether a wrapper of some connection points to a session: a struct that has the same connection, and a map.
+// isChannel reports whether a wrapper of some connection points to a session: a struct that has the same connection, and a table of channels.
 // That finds most multiplexers before their first exchange. It follows none of the session's pointers, which may be changing.
 func isChannel(wrapper, conn reflect.Value) bool {
 	for i := range wrapper.NumField() {
@@ -91,15 +91,37 @@ func isChannel(wrapper, conn reflect.Value) bool {
 		if field.Kind() != reflect.Pointer || field.Elem().Kind() != reflect.Struct {
 			continue
 		}
-		session, hasMap, hasConn := field.Elem(), false, false
+		session, hasTable, hasConn := field.Elem(), false, false
 		for j := range session.NumField() {
-			hasMap = hasMap || session.Field(j).Kind() == reflect.Map
+			hasTable = hasTable || listsChannels(session.Field(j).Type(), wrapper.Type())
 		}
-		for j := 0; hasMap && j < session.NumField(); j++ {
+		for j := 0; hasTable && j < session.NumField(); j++ {
 			f := session.Field(j)
 			hasConn = hasConn || f.Type().Implements(reflect.TypeFor[io.ReadWriter]()) && addressIn(f) != 0 && addressIn(f) == addressIn(conn)
 		}
 		if hasConn {
+			return true
+		}
+	}
+	return false
+}
+
+// listsChannels reports whether a table is of such wrappers, or of places to deliver bytes, by a number that each wrapper has.
+// It asks for much: a plain connection that is taken for a channel loses its methods, while a channel that is missed is found by takeTurn.
+func listsChannels(table, wrapper reflect.Type) bool {
+	if table.Kind() != reflect.Map && table.Kind() != reflect.Slice {
+		return false
+	}
+	entry := table.Elem()
+	if entry.Kind() == reflect.Pointer && entry.Elem() == wrapper {
+		return true
+	}
+	if table.Kind() != reflect.Map || table.Key().Kind() < reflect.Int || table.Key().Kind() > reflect.Uint64 {
+		return false
+	}
+	takesBytes := entry.Implements(reflect.TypeFor[io.Writer]()) || entry.Kind() == reflect.Chan && entry.Elem() == reflect.TypeFor[[]byte]()
+	for i := 0; takesBytes && i < wrapper.NumField(); i++ {
+		if wrapper.Field(i).Type == table.Key() {
 			return true
 		}
 	}

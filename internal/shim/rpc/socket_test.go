@@ -32,6 +32,23 @@ type session struct {
 	_    map[int]*channel
 }
 
+// A numbered connection points to a record that has its socket, and some table.
+type numbered[Table any] struct {
+	net.Conn
+	record *record[Table]
+	number int
+	name   string
+}
+
+type record[Table any] struct {
+	conn net.Conn
+	_    Table
+}
+
+func beside[Table any](socket net.Conn) net.Conn {
+	return &numbered[Table]{socket, &record[Table]{conn: socket}, 1, "one"}
+}
+
 func TestUnwrap(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -58,6 +75,12 @@ func TestUnwrap(t *testing.T) {
 		{"multiplexed", muxed{session: &struct{ socket net.Conn }{socket}}, false},
 		{"a channel that embeds the socket", &channel{socket, &session{conn: socket}}, false},
 		{"pointing to another connection's session", &channel{socket, &session{conn: pipe}}, true},
+		{"a channel that reads a pipe", beside[map[int]net.Conn](socket), false},
+		{"a channel that reads a queue", beside[map[int]chan []byte](socket), false},
+		{"a client with labels", beside[map[string]string](socket), true},
+		{"a client with counts by status", beside[map[int]int](socket), true},
+		{"a client with upstreams by name", beside[map[string]net.Conn](socket), true},
+		{"a client with upstreams by port", beside[map[uint16]net.Conn](socket), true},
 		{"in memory", pipe, false},
 		{"a loop", loop, false},
 		{"nil within", &private{}, false},
