@@ -41,6 +41,8 @@ At 2 ms in every 500 and 10 arrivals a second, stock Go peaked at 20 MB, the old
 
 A backlog is 32 goroutines waiting. A writer is a goroutine that has written to a socket, and since then has neither read one nor used 64 slices. So a handler that computes keeps its short turns, and a goroutine that only computes stays in the back lane. With a shorter queue nothing has changed.
 
+Other writers that were preempted do not count towards a writer's backlog. At first they did, so 40 workers that each sent a metric after 4 ms of computing all had long turns, and a request beside them took 300 ms where it had taken 1.
+
 ## What is left
 
 - The first surge is as high as stock Go's: a connection's reader starts a goroutine for each request that the kernel holds. Holding readers back would lower it, but the length of that queue is how [a flood](outgrowing.md) is noticed. It was not tried.

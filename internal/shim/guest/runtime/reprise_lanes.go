@@ -2,6 +2,8 @@
 
 package runtime
 
+import "internal/runtime/atomic"
+
 // With one thread, whatever runs holds up traffic. So there are two lanes. The front one is Go's
 // own run queues. The back one holds the collector's marker, and the goroutines that keep taking
 // the thread without ever blocking; they run when the front lane is empty.
@@ -37,6 +39,8 @@ var repriseBack struct {
 	unmarked int   // and since the marker did
 	early    int   // how many early turns it has left
 	marked   bool  // the marker had the last turn
+
+	writers atomic.Int32 // preempted, in either lane; they may resume on all cores
 }
 
 // repriseSetBack is called for a goroutine that has yielded or been preempted. It reports whether it
@@ -74,8 +78,9 @@ func repriseServes() {
 //go:nosplit
 func (g *repriseGauge) wrote() { g.writing = 2 * repriseLongTurn }
 
+// drainsBacklog leaves out other writers, or else workers that compute and report would be each other's backlog.
 func (g *repriseGauge) drainsBacklog() bool {
-	return g.writing > 0 && repriseWaiting(getg().m.p.ptr()) >= repriseBacklog
+	return g.writing > 0 && repriseWaiting(getg().m.p.ptr()) >= repriseBacklog+uintptr(repriseBack.writers.Load())
 }
 
 // keepsThread is told that a slice has ended, and reports whether the goroutine may go on for another.

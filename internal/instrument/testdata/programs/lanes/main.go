@@ -7,6 +7,7 @@ import (
 	"net"
 	"runtime"
 	"runtime/metrics"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -14,6 +15,7 @@ import (
 func main() {
 	heapKeepsToItsGoal()
 	aWriterKeepsUpWithABacklog()
+	workersThatReportAreNoBacklog()
 	hogsWaitButDoNotStarve()
 }
 
@@ -94,6 +96,53 @@ func aWriterKeepsUpWithABacklog() {
 	}
 }
 
+// Many workers each send a metric after some computing. They wait only for each other, so traffic still goes first.
+func workersThatReportAreNoBacklog() {
+	const workers, rounds = 40, 20
+	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		panic(err)
+	}
+	defer conn.Close()
+	var (
+		steps        atomic.Int64
+		over         atomic.Bool
+		begun, ended sync.WaitGroup
+	)
+	begun.Add(workers)
+	for range workers {
+		ended.Go(func() {
+			for n := 0; !over.Load(); n++ {
+				steps.Add(1)
+				if work(); n%64 == 0 {
+					_, _ = conn.WriteTo([]byte("items"), conn.LocalAddr()) // nobody reads them
+				}
+				if n == 2000 {
+					begun.Done()
+				}
+			}
+		})
+	}
+	begun.Wait()
+	if overtaken := timesOvertaken(&steps, rounds); overtaken > rounds/2 {
+		fmt.Println("workers ran ahead of a goroutine that yielded once,", overtaken, "times in", rounds)
+	}
+	over.Store(true)
+	ended.Wait()
+}
+
+// timesOvertaken yields as gRPC's writer does before every reply, and counts how often others took a step meanwhile.
+func timesOvertaken(steps *atomic.Int64, rounds int) (overtaken int) {
+	for range rounds {
+		time.Sleep(time.Microsecond)
+		before := steps.Load()
+		if runtime.Gosched(); steps.Load() != before {
+			overtaken++
+		}
+	}
+	return overtaken
+}
+
 func hogsWaitButDoNotStarve() {
 	const hogs, rounds = 4, 200
 	var spins atomic.Int64
@@ -106,16 +155,7 @@ func hogsWaitButDoNotStarve() {
 	}
 	time.Sleep(200 * time.Millisecond)
 
-	// gRPC's writer yields like this before every reply.
-	overtaken := 0
-	for range rounds {
-		time.Sleep(time.Microsecond)
-		before := spins.Load()
-		if runtime.Gosched(); spins.Load() != before {
-			overtaken++
-		}
-	}
-	if overtaken > rounds/2 {
+	if overtaken := timesOvertaken(&spins, rounds); overtaken > rounds/2 {
 		fmt.Println("hogs ran ahead of a goroutine that yielded once,", overtaken, "times in", rounds)
 	}
 
