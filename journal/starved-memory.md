@@ -41,7 +41,7 @@ At 2 ms in every 500 and 10 arrivals a second, stock Go peaked at 20 MB, the old
 
 A backlog is 32 goroutines waiting. A writer is a goroutine that has written to a socket, and since then has neither read one nor used 64 slices. So a handler that computes keeps its short turns, and a goroutine that only computes stays in the back lane. With a shorter queue nothing has changed.
 
-Other writers that were preempted do not count towards a writer's backlog. At first they did, so 40 workers that each sent a metric after 4 ms of computing all had long turns, and a request beside them took 300 ms where it had taken 1.
+Other writers that were preempted do not count towards a writer's backlog. At first they did, so 40 workers that each sent a metric after 4 ms of computing all had long turns, and a request beside them took 300 ms where it had taken 1. It now takes 3 to 5, and `pricing` gave 36, 15; 27, 17; 44, 18.
 
 ## What is left
 
