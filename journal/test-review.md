@@ -228,3 +228,33 @@ That path was run once, with a made-up steal and a real overload. It first faile
 | Two known issues, of `procPin` and of a Redis pipeline | They are ordinary tests. | The same probe, and more. |
 
 Two tests of recorders had begun to excuse every unanswered request of a load if one of its seconds had much stolen time. That is most runs on a shared machine, so they again excuse none.
+
+## Tests that the fixes of 0.9 replaced
+
+A second model, which wrote none of the changes, read every line of a test that was removed or altered from e38261a1 to 3d059a6d. It ran only the test of the third row. Three tests are weaker.
+
+| Test | It demanded | It demands | Judgement |
+|---|---|---|---|
+| `TestTasksHaveTheSendersOfJustTheSegmentsThatLackFrames`, in aa18b5ce | On 40 random plans, a task has every sender that it needs and nothing else. Each process is in one task. | `TestATaskHasOnlyTheSendersThatLackFrames`: with 4 seeds on one real recording, a task has only segments that lack frames, and their senders that do too. | **Weaker.** Every sender in one task was [the bug](bugs/SH1-lost-host-replays-the-fleet-in-one-task.md), but other demands went too. A task may now run a lost segment that nothing needs. Units are only counted, and each has one segment. No frame is of the kind that was never cached; another test checks only the answers for those. The old plans and these checks, put to `Rebuilder.Groups`, would restore it. |
+| `TestKnownIssueARecursionThatBranchesInALibraryMethodHasNoTick`, in 6ca6afe1 | Such a recursion has a tick. | `TestARecursionThroughTheLibraryLetsOtherGoroutinesRun`: the others run, and the process falls back to the messages level. | **Weaker.** The hang is gone, and a real process shows it. But there is still no tick: the others [wait about 0.4 s](bugs/O46-recursion-through-the-library.md), and exactness is lost. That is still a known issue, and needs its entry and a test. |
+| `TestTimeWhoseChunksAreGoneIsListedAsLost`, in 2d6ce601 | Once time is listed as lost, its window is not replaced. | The same, but only after every recorder lists the loss. It also checks `open`, and two recorders down. | **Weaker in that one step,** and stricter otherwise. Only the new steps need the wait. With the old check put before it, the test passed both of two runs. |
+| `TestKnownIssueAnAgentThatEnrolsAfterItStartsTakesUpNoConfig` | The first keys are not refused. | `TestAnAgentThatEnrolsAfterItStartsTakesUpAConfig`: the next config is taken up, with one restart. | Stricter. Its node has a worker's role, and the code is the same. |
+| `TestAlertsArePinnedOnceAndExpire` | Alerts a minute apart share a pin. | A repeated alert shares its pin. | The old one demanded [a bug](bugs/SC4-a-second-alert-is-not-pinned.md). A new seeded test bounds the pins of a storm. |
+| `TestTheOldestAlertMakesRoom` | The oldest pin goes at the limit. | The same, with a fake fleet that enforces the limit. | As strict. |
+| `TestAStoredPlanIsTheOneThatSummariesGiveOrIsNotUsed` | Naming any address voids a plan. | Naming a real peer does, and naming an unused address does not. | The old one demanded [a bug](bugs/SL7-one-peer-name-voids-old-plans.md). Stricter. |
+| `TestTicks` | No tick under `go:nosplit` or `go:norace`. | Ticks that leave the stack in place. | The old one demanded [a bug](bugs/SE6-spin-with-a-directive-hangs.md). It still compares the whole text. |
+| `TestAFullDiskStillTakesWhatWouldEmptyIt` | A disk with no room does not open. | It opens, and stores and drops nothing. | The old one demanded [a bug](bugs/SC16-a-reload-ends-a-full-recorder.md). As strict. |
+| `TestAReplyOnASharedStreamIsTheStorysOnlyIfItAnswersThat`, itself new in 0.9 | A surplus reply is the latest request's. | It is not placed. | The old row demanded [a bug](bugs/TE3-result-after-a-receipt.md). There are three more rows. |
+| `TestAProcessThatLacksFramesDoesNotWaitForTheOthersReplays` | No such wait. | The same. Its fake worker knows the new tasks. | As strict. |
+| `TestAConfigIsTakenUpOnlyOnceItHasStoppedChanging` | Only the last write is taken up. | The same, with slow recorders. | Stricter. The added sleep stages a bug. |
+| `TestAnOpenedWindowAnswersAsAPulledOne` | The same answers, for a story within one epoch. | The same answers, for any story. | Stricter. |
+| `TestLinesToALaggingTerminalStayWhole` | Whole lines, with Go's preemption off. | The same, and it is off only at the messages level. | Stricter. |
+| `TestAProcessDoesNotSleepBeforeItsFirstCheckpoint` | No sleep, poll or futex. | Nor a blocking lock, wait, sync, read or write. | Stricter. |
+| `TestAPeerIsListedThoughItsAddressWasNeverAskedFor` | Six peers, by a prefix. | Ten, by whole addresses. | Stricter. |
+| The tests of MongoDB's failed writes, of Redis's records and of a kept copy's keys | Their cases. | The same and more. A stream's entry is known by its fields too. | Stricter. |
+| The tests in `test/releases` | Old releases give their answers. | The same, with 0.8 and an opened window. A newly kept release has epochs of 10 s. | Stricter. The older ones keep 3 s. |
+
+The other changes follow a new signature or move a helper, and alter no demand. `make check` now leaves out `query/incident`, which had no tests before; `make test` runs it.
+
+**Entries that left the known issues.** Three of the five went with their bugs: an agent that enrols late, [broken time with no plan](bugs/SH4-time-without-a-plan.md) and [a starved service's memory](bugs/KB33-starved-service-grows.md). Each has a test, though none holds the marker's share in the last.
+Two left something behind that the list no longer has. One is the recursion above. The other is `trace` on an opened window, which [can still differ](bugs/KB74-a-trace-doubts-more-on-an-opened-window.md) if a request's id came over 5 s before.
