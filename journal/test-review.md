@@ -258,3 +258,5 @@ The other changes follow a new signature or move a helper, and alter no demand. 
 
 **Entries that left the known issues.** Three of the five went with their bugs: an agent that enrols late, [broken time with no plan](bugs/SH4-time-without-a-plan.md) and [a starved service's memory](bugs/KB33-starved-service-grows.md). Each has a test, though none holds the marker's share in the last.
 Two left something behind that the list no longer has. One is the recursion above. The other is `trace` on an opened window, which [can still differ](bugs/KB74-a-trace-doubts-more-on-an-opened-window.md) if a request's id came over 5 s before.
+
+All four were then mended. `TestAGroupRunsJustWhatItsUnitsNeed` makes the old demands of the 40 random plans. The recursion's test is back, the refusal is checked before the wait, and both entries are listed again.

@@ -72,6 +72,70 @@ func TestATaskHasOnlyTheSendersThatLackFrames(t *testing.T) {
 	}
 }
 
+// Whichever frames are gone or were never cached, each unit is in one group, which runs just what its units need.
+func TestAGroupRunsJustWhatItsUnitsNeed(t *testing.T) {
+	joined, dealer := 0, tasks.NewDealer(tasks.Options{}) // which is given no task
+	defer dealer.Close()
+	for seed := range uint64(40) {
+		dice := rand.New(rand.NewPCG(seed, 0))
+		plan := windowtest.RandomPlan(t, dice, byte(seed%3*60))
+		g := &gathering{Rebuilder: NewRebuilder(dealer, plan), supplied: map[route]window.Cover{}}
+		var units [][]*window.Segment
+		for _, p := range plan.Processes {
+			var unit []*window.Segment
+			for _, s := range p.Segments {
+				if g.probed[s.ID()] = true; dice.Uint64N(8) < seed%8 {
+					g.Lose(s.ID())
+				}
+				if dice.IntN(3) == 0 {
+					unit = append(unit, s)
+				}
+			}
+			if unit != nil {
+				units = append(units, unit)
+			}
+		}
+		readers, err := g.trace(t.Context(), slices.Concat(units...))
+		must(t, err)
+		for _, x := range readers { // as workers would
+			for _, sender := range x.senders {
+				if g.suppliesAlone(sender) {
+					g.supplied[route{x.ID(), sender.ID()}] = x.cover
+				}
+			}
+		}
+		dealt, rebuilt, senders := make([]int, len(units)), map[*window.Segment]int{}, plan.Senders()
+		for _, group := range g.join(units, readers) {
+			var queue []*window.Segment
+			for _, i := range group.Units {
+				dealt[i], queue = dealt[i]+1, append(queue, units[i]...)
+			}
+			needed := map[*window.Segment]bool{}
+			for ; len(queue) > 0; queue = queue[1:] {
+				if s := queue[0]; !needed[s] && g.Lacks(s) {
+					queue = append(queue, slices.DeleteFunc(slices.Clone(senders(s, g.needs(s))), g.suppliesAlone)...)
+					if rebuilt[s]++; rebuilt[s] > 1 || group.Supply.Covers[s.ID()] < g.needs(s) {
+						t.Fatalf("seed %d: %v is not rebuilt by just the group that needs it", seed, s.ID())
+					}
+				}
+				if needed[queue[0]] = true; !slices.Contains(group.Run, queue[0]) {
+					t.Fatalf("seed %d: a group lacks %v", seed, queue[0].ID())
+				}
+			}
+			if len(group.Run) != len(needed) {
+				t.Fatalf("seed %d: a group runs %d segments, and needs %d", seed, len(group.Run), len(needed))
+			}
+			joined += len(group.Units) - 1
+		}
+		if slices.ContainsFunc(dealt, func(n int) bool { return n != 1 }) {
+			t.Fatalf("seed %d: the units are in %v groups", seed, dealt)
+		}
+	}
+	if joined == 0 {
+		t.Error("no two units ever shared a group")
+	}
+}
+
 func TestALazyWindowOfALostHostHoldsNoSenderAndTheSecondReplaysNone(t *testing.T) {
 	w := replaytest.Relay(t).Window
 	f, reader := newFakeFleet(t, w, w), w.Processes[1].ID

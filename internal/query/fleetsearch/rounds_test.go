@@ -10,7 +10,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/store/catalog"
@@ -19,41 +18,8 @@ import (
 	"reprise.dev/reprise/internal/window/windowtest"
 )
 
-// randomPlan has eight processes exchange cached messages for three epochs.
-func randomPlan(t *testing.T, dice *rand.Rand) *window.Manifest { return planLacking(t, dice, 0) }
-
-// planLacking is randomPlan, in which so many of 256 runs were never cached.
-func planLacking(t *testing.T, dice *rand.Rand, uncached byte) *window.Manifest {
-	b := windowtest.New(t)
-	var all []*windowtest.Process
-	for i := range 8 {
-		all = append(all, b.Born(fmt.Sprint("p", i)))
-	}
-	for epoch := range int64(3) {
-		for _, p := range all {
-			p.Checkpoint(1 + epoch)
-		}
-		for range 10 {
-			pair := dice.Perm(len(all))
-			all[pair[0]].Write(all[pair[1]], "parcel").Read()
-		}
-		b.Flush()
-	}
-	summaries, whole := b.Summaries(), b.Window()
-	for _, s := range summaries {
-		for _, r := range s.Reports {
-			for i, run := range r.Runs {
-				if name := format.Sum(fmt.Append(nil, r.ID, run.First)); name[0] >= uncached {
-					r.Runs[i].Frame = name
-				}
-			}
-		}
-	}
-	return window.Plan(summaries, window.Span{From: whole.From, To: whole.To})
-}
-
 func TestAnEarlierAnswerServesOnlyForItsOwnSegmentsAndTime(t *testing.T) {
-	plan := randomPlan(t, rand.New(rand.NewPCG(1, 0)))
+	plan := windowtest.RandomPlan(t, rand.New(rand.NewPCG(1, 0)), 0)
 	segments := plan.Processes[0].Segments
 	of := func(some ...*window.Segment) *hearing { return hearingsOf(plan, some)[0] }
 	s := segments[1]
@@ -122,7 +88,7 @@ func (*slowWorker) Want(string, int) {}
 func (*slowWorker) Close()           {}
 
 func TestAProcessThatLacksFramesDoesNotWaitForTheOthersReplays(t *testing.T) {
-	plan := randomPlan(t, rand.New(rand.NewPCG(1, 0)))
+	plan := windowtest.RandomPlan(t, rand.New(rand.NewPCG(1, 0)), 0)
 	o := catalog.Order{Plan: plan, Moments: func(*window.Segment) []int64 { return nil }}
 	for _, p := range plan.Processes {
 		o.Segments = append(o.Segments, p.Segments[1])
@@ -152,7 +118,7 @@ func TestAProcessThatLacksFramesDoesNotWaitForTheOthersReplays(t *testing.T) {
 }
 
 func TestProcessesThatNeedEachOtherAreDealtOnceWheneverEachFails(t *testing.T) {
-	plan := randomPlan(t, rand.New(rand.NewPCG(1, 0)))
+	plan := windowtest.RandomPlan(t, rand.New(rand.NewPCG(1, 0)), 0)
 	o, worker := catalog.Order{Plan: plan, Moments: func(*window.Segment) []int64 { return nil }}, &slowWorker{stagger: time.Second}
 	for id, s := range plan.SegmentsByID() {
 		if len(s.OuterFrames()) > 0 {

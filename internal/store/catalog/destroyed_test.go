@@ -53,15 +53,15 @@ func testTimeWhoseChunksAreGoneIsListedAsLost(t *testing.T) {
 	p.recorders.SweepEvery = time.Second
 	p.recorders.StartAll()
 	awaitState(seal.Lost)
+	if err := replace(); !strings.Contains(fmt.Sprint(err), "the only copy") {
+		t.Errorf("replacing a window of that time: %v", err)
+	}
 	must.Eventually(t, "every recorder to list the loss", func() error {
 		if listed := must.Get(p.look(t.Context())).losses[0].Entries; len(listed) < 2 || len(listed[0].Disks)+len(listed[1].Disks) < 6 {
 			return fmt.Errorf("they list %v", listed)
 		}
 		return nil
 	})
-	if err := replace(); !strings.Contains(fmt.Sprint(err), "the only copy") {
-		t.Errorf("replacing a window of that time: %v", err)
-	}
 
 	opening := Request{Dir: t.TempDir(), Span: between(p.at(5), p.at(6)), Opens: true}
 	_, _, err := p.Pull(t.Context(), opening)
