@@ -7,4 +7,4 @@ State: fixed
 **Cause.** Cuts were found only from bytes that were read late. Those that are never read in the window showed nothing.
 **Fix.** A write that its reader has lacked for 0.5 s as the window ends counts as held for ever. It makes a cut only if nothing later crosses that link.
 **Test.** Three rows of `TestALatencyThatTheRecordingDoesNotShowIsAGuess`.
-**Cost.** A reader that is alone on its link, and has stopped reading, looks like a cut.
+**Cost.** None, since [TF1](TF1-unread-receipt-looks-like-a-cut.md).

@@ -180,6 +180,7 @@ type Opening struct {
 
 	HTTP1      bool     // it has carried an HTTP/1 message
 	EndedAt    int64    // when the end of the stream was read, if it was
+	HasRead    bool     // it has been asked for bytes since the checkpoint
 	Broke      bool     // a write failed because the peer had closed
 	Trips      Trips    // of what was read at this end
 	Begun      []uint64 // the reads during the rerun that take the first byte of a recorded process's write

@@ -104,6 +104,7 @@ func (st *lifeScan) syscall(r *abi.Record) {
 			o.taken += uint64(r.Result)
 			o.lastRead = r.Seq
 		}
+		o.HasRead = true
 		o.noteRefusal(r)
 		o.reads.note(r)
 		switch o.noteLink(r); {

@@ -74,7 +74,8 @@ func endOfTrip(write *baseline.Write) (to *baseline.Opening, read int64) {
 		return write.To, write.ReadAt
 	}
 	to = write.From.Peer
-	if to == nil || cmp.Or(to.ClosedAt, max(to.Life.LastAt, to.Life.SilentUntil))-write.Time < shortestCut {
+	isReading := to != nil && (to.HasRead || !to.Dialled()) // a server may have waited since before the window
+	if !isReading || cmp.Or(to.ClosedAt, max(to.Life.LastAt, to.Life.SilentUntil))-write.Time < shortestCut {
 		return nil, 0
 	}
 	return to, never

@@ -132,24 +132,27 @@ func TestALatencyThatTheRecordingDoesNotShowIsAGuess(t *testing.T) {
 		own, others baseline.Trips
 		sent        int64
 		guess       string
+		deaf        bool // the others' reader never reads
 	}{
-		"on a quiet link":          {own: baseline.Trips{trip(100, 40)}, sent: 5000},
-		"to an unheard cluster":    {sent: 5000, guess: "distance"},
-		"before a cut":             {own: baseline.Trips{trip(100, 40)}, others: cut, sent: 400},
-		"into it":                  {own: baseline.Trips{trip(100, 40)}, others: cut, sent: 1500, guess: "down"},
-		"after it":                 {own: baseline.Trips{trip(100, 40)}, others: cut, sent: 2600},
-		"beside one slow reader":   {own: baseline.Trips{trip(100, 40)}, others: append(baseline.Trips{trip(1200, 40)}, cut...), sent: 1500},
-		"into one that never ends": {own: baseline.Trips{trip(100, 40)}, others: baseline.Trips{trip(1000, unread)}, sent: 1500, guess: "down"},
-		"beside unread bytes":      {own: baseline.Trips{trip(100, 40)}, others: baseline.Trips{trip(1000, unread), trip(3000, 40)}, sent: 1500},
-		"before the last write":    {own: baseline.Trips{trip(100, 40)}, others: baseline.Trips{trip(5900, unread)}, sent: 1500},
-		"held as it was":           {own: cut, sent: 1000},
-		"after the only one, held": {own: cut[1:2], sent: 4000, guess: "held up at another time"},
+		"beside one who does not read": {own: baseline.Trips{trip(100, 40)}, others: baseline.Trips{trip(1000, unread)}, deaf: true, sent: 1500},
+		"on a quiet link":              {own: baseline.Trips{trip(100, 40)}, sent: 5000},
+		"to an unheard cluster":        {sent: 5000, guess: "distance"},
+		"before a cut":                 {own: baseline.Trips{trip(100, 40)}, others: cut, sent: 400},
+		"into it":                      {own: baseline.Trips{trip(100, 40)}, others: cut, sent: 1500, guess: "down"},
+		"after it":                     {own: baseline.Trips{trip(100, 40)}, others: cut, sent: 2600},
+		"beside one slow reader":       {own: baseline.Trips{trip(100, 40)}, others: append(baseline.Trips{trip(1200, 40)}, cut...), sent: 1500},
+		"into one that never ends":     {own: baseline.Trips{trip(100, 40)}, others: baseline.Trips{trip(1000, unread)}, sent: 1500, guess: "down"},
+		"beside unread bytes":          {own: baseline.Trips{trip(100, 40)}, others: baseline.Trips{trip(1000, unread), trip(3000, 40)}, sent: 1500},
+		"before the last write":        {own: baseline.Trips{trip(100, 40)}, others: baseline.Trips{trip(5900, unread)}, sent: 1500},
+		"held as it was":               {own: cut, sent: 1000},
+		"after the only one, held":     {own: cut[1:2], sent: 4000, guess: "held up at another time"},
 	} {
 		client, server := lifeOf("client", "a"), lifeOf("server", "b")
 		client.Process.Cluster, server.Process.Cluster, client.Writes = "us", "eu", map[uint64]*baseline.Write{}
 		for i, trips := range []baseline.Trips{c.own, c.others} {
 			from, to := opening(int32(4+i), abi.Stream), opening(int32(4+i), abi.Stream)
 			from.Life, to.Life, from.Peer, to.Peer, to.Trips = client, server, to, from, trips
+			to.HasRead, to.Traits = !c.deaf, to.Traits|abi.IsDialled
 			client.Openings, server.Openings = append(client.Openings, from), append(server.Openings, to)
 			for _, trip := range trips {
 				write := &baseline.Write{Time: trip.Sent, From: from}
