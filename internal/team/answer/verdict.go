@@ -57,12 +57,15 @@ func OfVerdict(o *verdict.Outcome) []Line {
 	case o.Traffic == verdict.StoryTraffic:
 		headline += " FOR THE STORY ALONE. That is NOT CONFIRMED with all the traffic."
 	case len(o.OnlyIf) > 0:
-		headline += o.Condition() + "."
+		headline += " ONLY ON A CONDITION that nothing shows, so it is NOT CONFIRMED."
 	default:
 		headline += ", but NOT CONFIRMED."
 	}
 	lines := []Line{Say(Summary, "%s The symptom shows %s in the recording, and %s in the rerun.", headline,
 		Count(len(o.Symptom.Recorded), "time", "times"), Count(len(o.Symptom.Rerun), "time", "times")).With(o.Reason)}
+	for _, condition := range o.OnlyIf { // which may name a store
+		lines = append(lines, Say(Caveat, "It holds only if").With(condition))
+	}
 	if o.Doubt != nil {
 		lines = append(lines, Say(Caveat, "To settle it:").With(o.Doubt.Step))
 	}
