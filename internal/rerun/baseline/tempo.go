@@ -18,7 +18,7 @@ type Tempo struct {
 	stalls   []Stall  // in order
 	timeouts []Stall  // from the deadline of each wait that reached it, to the wait's end; in order
 
-	// computations are the bursts from then on that were preempted several times, in order. The last may be shorter, and under way.
+	// computations are the long ones from then on, in order; see IsLong.
 	computations []computation
 
 	longSteps []longStep // in order
@@ -73,6 +73,12 @@ func (t *Tempo) SliceChecks() uint64 {
 // Computing estimates how long the process computes for a number of preemption checks.
 func (t *Tempo) Computing(checks uint64) int64 { return int64(checks * SliceTime / t.SliceChecks()) }
 
+// IsLong reports whether a computation of so many checks lasts beyond a rerun's own error.
+func (t *Tempo) IsLong(checks uint64) bool {
+	const modelError = 2000
+	return t.Computing(checks) > modelError
+}
+
 // LongChecks is about how many preemption checks the process is recorded to make in the long computations that are under way between two times, at most.
 func (t *Tempo) LongChecks(from, to int64) uint64 {
 	all := t.computations
@@ -86,7 +92,7 @@ func (t *Tempo) LongChecks(from, to int64) uint64 {
 
 // noteComputing takes the event that ends a step which began at a time.
 func (t *Tempo) noteComputing(since int64, r *abi.Record) {
-	const long = 3 // slices; a rerun doubts twice that
+	const long = 3 // slices; settle leaves fewer still, once it is known what a check takes
 	n := len(t.computations)
 	isUnderWay := n > 0 && !t.computations[n-1].isOver
 	switch {
@@ -98,11 +104,7 @@ func (t *Tempo) noteComputing(since int64, r *abi.Record) {
 		c := &t.computations[n-1]
 		c.To, c.checks, c.slices = r.Time, c.checks+r.Checks, c.slices+1
 	case r.Op == abi.OpPreempt && r.Time >= t.from:
-		c := computation{Stall: Stall{since, r.Time}, checks: r.Checks, slices: 1}
-		if n > 0 {
-			c.before = t.computations[n-1].before + t.computations[n-1].most()
-		}
-		t.computations = append(t.computations, c)
+		t.computations = append(t.computations, computation{Stall: Stall{since, r.Time}, checks: r.Checks, slices: 1})
 	}
 }
 
@@ -255,8 +257,12 @@ func (t *Tempo) noteLateWakeup(wait Stall, came int64) {
 	}
 }
 
-// settle puts the stalls in order, and keeps for each wait the earliest input's.
+// settle puts the stalls in order, and keeps for each wait the earliest input's. It sums the long computations.
 func (t *Tempo) settle() {
+	t.computations = slices.DeleteFunc(t.computations, func(c computation) bool { return !t.IsLong(c.most()) })
+	for i := 1; i < len(t.computations); i++ {
+		t.computations[i].before = t.computations[i-1].before + t.computations[i-1].most()
+	}
 	slices.SortFunc(t.stalls, func(a, b Stall) int { return cmp.Or(cmp.Compare(a.To, b.To), cmp.Compare(a.From, b.From)) })
 	t.stalls = slices.CompactFunc(t.stalls, func(a, b Stall) bool { return a.To == b.To })
 }

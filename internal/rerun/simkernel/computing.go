@@ -16,7 +16,7 @@ type computing struct {
 // noteComputing takes an event that the model has answered.
 func (p *process) noteComputing(q *Question, r *abi.Record) {
 	const early = 100_000 // µs, by which recorded work may now come sooner
-	isLong := func(checks uint64) bool { return p.Tempo.Computing(checks) > modelError }
+	isLong := p.Tempo.IsLong
 	switch {
 	case q.Op == abi.OpWait:
 		if isLong(p.computed) {

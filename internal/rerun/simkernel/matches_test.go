@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -61,7 +62,7 @@ func TestADelayAndRandomNumbersGoToTheRequestWithTheirBytes(t *testing.T) {
 	}
 }
 
-// The recording has two computations of 20 slices.
+// The recording has two computations of 20 slices, and many of 4.
 func TestComputingThatTheRecordingLacksIsAGuess(t *testing.T) {
 	for name, c := range map[string]struct {
 		slices  []int // of the rerun's
@@ -75,8 +76,8 @@ func TestComputingThatTheRecordingLacksIsAGuess(t *testing.T) {
 		b := windowtest.New(t)
 		pricer := b.Start("pricer", 1)
 		change := pricer.Add(abi.Record{Kind: abi.Clock, Op: abi.OpClock})
-		for range 2 {
-			for range 20 {
+		for _, n := range append(slices.Repeat([]int{4}, 30), 20, 20) {
+			for range n {
 				b.Now += baseline.SliceTime
 				pricer.Add(abi.Record{Kind: abi.Poll, Op: abi.OpPreempt, Checks: baseline.UsualChecks})
 			}
