@@ -154,6 +154,18 @@ The changes of runs 6, 8 and 9 have since been undone.
 Run 3's queue ended after 15 minutes, with no stored durations. Run 4 took 22 minutes on the saturated machine, and run 5 was stopped. Run 6, the first on a nearly quiet machine, took 15 minutes 7 s, and run 7 took 14 minutes 41 s. The stored durations come to 816 s of 32 cores.
 Run 12 passed in 14 minutes 40 s, and run 18 in 15 minutes 51 s. Runs 15 and 16 ran beside other work at a load of 500 to 1,000, took 15 and 14 minutes, and each failed only for the one bug above. Runs 13, 14, 17, 19 and 20 were stopped. The two with a cold cache had ended only about 60 of their 214 jobs after nine minutes, as had run 18.
 
+### While 0.9 was made
+
+The first two runs shared the machine with other work, at a load of 250 to 370.
+
+| Run | Test | Cause |
+|---|---|---|
+| 1 | `TestEveryProgramIsRun` | A new program of the conformance suite was not on its list. |
+| 1 | `TestRPCHooks`, `TestAKeptIncidentFindsItsRaceInASlowerBuild` | The product: two new regressions in reruns, each mended the same hour. One was that a call's head has no content yet, by which to know it. |
+| 1 | `TestAConfigIsTakenUpOnlyOnceItHasStoppedChanging` | [The product](bugs/N-slow-recorders-admit-a-changing-config.md). Only the overload showed it, and the test now stages it. |
+| 2 | `TestAMaskedAnswerHoldsNothingThatAServiceMayHaveWritten` | [The product](bugs/N-a-verdicts-condition-is-not-masked.md). |
+| 2 | `TestAHostIsNotRemovedOnceItsAgentIsReadyAgain` | The machine, by its log: etcd took 18 s to be founded, and then timed out on every recorder for half a minute. The test is unchanged. |
+
 ## A starved service's memory
 
 Larkspur's `pricing` reached its 96 MiB in runs 30 and 31. To see why, it was starved for 60 s outside Kubernetes, under that test's 10 arrivals a second, with `GOMAXPROCS=2` and `outgrow_after` 0.
