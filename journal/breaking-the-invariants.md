@@ -4,7 +4,7 @@ Each redesign of 0.8 states an invariant. This page records an attempt to break 
 The truth never came from Reprise. It was the numbered lines that the services printed, a stock build's output, or the same delay applied live.
 
 All of it ran on one machine that was shared with builds and other tests, at a load of 70 to 700 on 32 cores. So nothing here says anything about speed, and each scenario ran only once or a few times.
-The scripts were not kept. Each find has a test in the repository, or is a [known issue](../docs/known-issues.md).
+The scripts were not kept. Each find has a test in the repository, or is a [known issue](../README.md#known-issues).
 
 ## What was found
 

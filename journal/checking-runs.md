@@ -51,7 +51,7 @@ The verdicts are few, since a rerun took one to two minutes under that load and 
 2. `history`, `state` and `rerun` refused a window as broken if it joined two stored plans, and any process had a hole in the later one's run-up, as after a host is replaced. That was 5 histories of 16. Fixed.
 3. In a large fleet, `windows` listed broken time as open for good if its epoch got no plan. Fixed.
 4. After an agent was lost, `windows` listed no partial time within the test's limit. Recorders were starved enough to fence each other, and uploads were still awaited after 70 s.
-   The same build and seed passed on a quieter machine, which shows only that load matters. It is taken for [the first known issue](../docs/known-issues.md), and is not fixed.
+   The same build and seed passed on a quieter machine, which shows only that load matters. It is taken for [the first known issue](../README.md#known-issues), and is not fixed.
 5. The expected failure for a mapped file passed, though its bug remained. It is staged anew. At 39eae938 each of the 51 tests that the known issues name failed as expected.
 6. By reading: a test of files that are read across a checkpoint had been overwritten, and is restored. A lighter load in the test of Kubernetes was undone.
 

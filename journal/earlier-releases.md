@@ -30,7 +30,7 @@ These are their notes as published, with what each round of fixes cost. [The rel
 - **Operating.** Nodes take up renewed certificates and every changed setting. Spools of 0.1 ship, and a spool outlasts `keep_for`. The audit log is archived. `pull --partial` does without a lost chunk or a retired cluster, and `pin list` reports a lost pin. A bad port or URL is refused with its line.
 - **Waits.** A first UDP `bind` and a TCP close no longer wait. `build` names the packages that generate machine code.
 
-The [known issues](../docs/known-issues.md) list the cases of these that remain.
+The [known issues](../README.md#known-issues) list the cases of these that remain.
 
 ### Upgrading from 0.6
 
@@ -113,7 +113,7 @@ The [known issues](../docs/known-issues.md) list the cases of these that remain.
 ## 0.5
 
 This release only fixes bugs: time that retention deleted too soon, sealed time that was later refused, services that a seal left out, sockets that hung when recorded, reruns that showed what Linux would not, and leaks through the mask.
-[The journal](bugs/) has a page for each. Some of the [known issues](../docs/known-issues.md) can still give a false seal or a wrong order.
+[The journal](bugs/) has a page for each. Some of the [known issues](../README.md#known-issues) can still give a false seal or a wrong order.
 
 ### Upgrading
 
@@ -169,7 +169,7 @@ Recorders of 0.4 refuse the notices that a host's services still run. The `repla
 ## 0.4
 
 This release only fixes bugs: services and hosts that a seal left out, holes that ended too early, wrong orders that were not marked, reruns that doubled or lost requests, mapped files that showed a service old bytes, and leaks through the mask.
-[The journal](bugs/) has a page for each. Some of the [known issues](../docs/known-issues.md) can still give a false seal or a wrong order.
+[The journal](bugs/) has a page for each. Some of the [known issues](../README.md#known-issues) can still give a false seal or a wrong order.
 
 ### Upgrading
 
@@ -217,7 +217,7 @@ The costs below are reasoned, unless they say otherwise.
 ## 0.3
 
 This release only fixes bugs, most of them known issues of 0.2: hosts and processes that a seal left out, the order of connections with no tags, services killed by their memory limit, false reruns, and security holes.
-[The journal](bugs/) has a page for each. Some of the [known issues](../docs/known-issues.md) can still give a false seal or a wrong order.
+[The journal](bugs/) has a page for each. Some of the [known issues](../README.md#known-issues) can still give a false seal or a wrong order.
 
 ### Upgrading
 
@@ -272,7 +272,7 @@ The time added to a call was not measured again for plain handlers. For those th
 ## 0.2
 
 This release only fixes bugs: false seals, lost windows, harm to recorded services, security holes, and false answers. [The journal](bugs/) has a page for each, with its cause, its test and its cost.
-Those that remain are the [known issues](../docs/known-issues.md), and some of them can still give a false seal or a wrong order. [The promises](../docs/promises.md) say what was checked from outside.
+Those that remain are the [known issues](../README.md#known-issues), and some of them can still give a false seal or a wrong order. [The promises](../docs/promises.md) say what was checked from outside.
 The figures under 0.1 were not measured again.
 
 ### Upgrading

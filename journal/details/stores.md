@@ -78,7 +78,7 @@ An answer is a guess if its request has moved or is new, or a write to its table
 - Redis has no snapshot, and the key may have expired since an answer last showed it, being older than the window; or its first recorded use is later, and does not show that it exists.
 
 Views, functions, triggers, defaults, policies and foreign keys count as the tables and sequences that they involve. An answer that differs from the recorded one, though nothing about those has moved, is a guess too. A new TLS connection is a guess if its client verifies the server's certificate, and so is the use of an old one that is idle in the recording.
-So is a write that now overlaps a statement like `INSERT ... WHERE NOT EXISTS`, or a slow one, which a copy runs in one instant, and a request that moves into a stall of the real store, or out of one. [Some settings and clients are not seen](../../docs/known-issues.md).
+So is a write that now overlaps a statement like `INSERT ... WHERE NOT EXISTS`, or a slow one, which a copy runs in one instant, and a request that moves into a stall of the real store, or out of one. [Some settings and clients are not seen](../../README.md#known-issues).
 
 These are guesses too:
 

@@ -1,4 +1,4 @@
-// Command known runs the tests of the bugs that are still open, which docs/known-issues.md lists.
+// Command known runs the tests of the bugs that are still open, which the README lists.
 //
 // Each is expected to fail, so this command exits 0 whatever they do, and reports any that passes. They are the Go tests named
 // TestKnownIssue... under the build tag knownissues, and the scripts in testdata, which drive bin/reprise from outside.
@@ -23,7 +23,7 @@ import (
 )
 
 // limit bounds each test, since some of these bugs are hangs.
-const limit = 4 * time.Minute
+const limit = 10 * time.Minute
 
 type test struct {
 	name    string
@@ -101,7 +101,7 @@ func (t test) judge(output string, err error) (outcome string) {
 	case err == nil && (strings.Contains(output, "no tests to run") || strings.Contains(output, "--- SKIP: "+t.name+" ")):
 		return "not run: it needs root, or other programs"
 	case err == nil:
-		return "IT PASSED. If the bug is fixed, give it an ordinary test, and take it out of docs/known-issues.md."
+		return "IT PASSED. If the bug is fixed, give it an ordinary test, and take it out of the README."
 	case strings.Contains(output, t.failure):
 		return "fails, as expected"
 	}

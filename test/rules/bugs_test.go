@@ -26,15 +26,15 @@ func bugs(t *testing.T) (all []bug) {
 }
 
 func TestEveryOpenBugIsAKnownIssueWithATest(t *testing.T) {
-	listed := linksOf(t, "docs/known-issues.md")
+	listed := linksOf(t, "README.md")
 	for _, b := range bugs(t) {
 		if b.state == "fixed" {
 			continue
 		}
 		if !slices.Contains(listed, b.page) {
-			t.Errorf("docs/known-issues.md has no link to %s", b.page)
+			t.Errorf("README.md has no link to %s", b.page)
 		}
-		if !strings.Contains(b.text, "TestKnownIssue") {
+		if !strings.Contains(b.text, "TestKnownIssue") && !strings.Contains(b.text, "test/known/testdata/") {
 			t.Errorf("%s names no test that is expected to fail", b.page)
 		}
 	}

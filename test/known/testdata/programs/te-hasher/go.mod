@@ -1,0 +1,3 @@
+module example.com/te-hasher
+
+go 1.24

@@ -1,0 +1,3 @@
+module tbmirror
+
+go 1.26.8
