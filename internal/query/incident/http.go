@@ -65,6 +65,17 @@ func (inc *Incident) isID(word string) bool {
 	return strings.ContainsAny(word, "0123456789") && (len(word) >= shortest || slices.Contains(token.FindAllString(inc.About, -1), word))
 }
 
+// placesOfIDs returns the parts of a reply that may give a client an id: its cookies' values, its Location and its body.
+func placesOfIDs(reply *httpwire.Message) [3]string {
+	var cookies []string
+	for _, line := range reply.Header.Values("Set-Cookie") {
+		cookie, _, _ := strings.Cut(line, ";")
+		cookies = append(cookies, cookie)
+	}
+	slices.Sort(cookies)
+	return [3]string{strings.Join(cookies, ";"), reply.Header.Get("Location"), string(reply.Body)}
+}
+
 // words returns the bytes of one of the incident's requests. If it names an id that an earlier reply had made up, it names this run's instead.
 func (inc *Incident) words(request int, replies []*httpwire.Message) []byte {
 	renamed, asked := map[string]string{}, map[string]bool{}
@@ -76,10 +87,13 @@ func (inc *Incident) words(request int, replies []*httpwire.Message) []byte {
 			continue
 		}
 		recorded, _ := parse(earlier.Reply)
-		was, is := token.FindAllString(string(recorded.Body), -1), token.FindAllString(string(replies[i].Body), -1)
-		for j, word := range was {
-			if len(was) == len(is) && inc.isID(word) && !asked[word] {
-				renamed[word] = is[j]
+		now := placesOfIDs(replies[i])
+		for place, text := range placesOfIDs(recorded) {
+			was, is := token.FindAllString(text, -1), token.FindAllString(now[place], -1)
+			for j, word := range was {
+				if len(was) == len(is) && inc.isID(word) && !asked[word] {
+					renamed[word] = is[j]
+				}
 			}
 		}
 	}

@@ -1,12 +1,14 @@
 package incident
 
 import (
+	"strings"
 	"testing"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/query/verdict"
 	"reprise.dev/reprise/internal/rerun"
+	"reprise.dev/reprise/internal/rerun/httpwire"
 )
 
 func TestARecordedReplyIsAGuessForARequestWithOtherHeaders(t *testing.T) {
@@ -38,5 +40,15 @@ func TestRivalsThatNowShareAReplicaDoNotPass(t *testing.T) {
 	inc.Baseline.Spreads = inc.spreadsOf(servedBy("a", "b"))
 	if swapped, one, shared := inc.gathered(servedBy("b", "a")), inc.gathered(servedBy("a")), inc.gathered(servedBy("a", "a")); swapped != "" || one != "" || shared == "" {
 		t.Errorf("the doubts are %q if they swap, %q if only one comes, and %q if both reach one", swapped, one, shared)
+	}
+}
+
+func TestALaterRequestNamesTheIDThatThisRunMadeUp(t *testing.T) {
+	for _, form := range []string{"200 OK\n\nID", "200 OK\nSet-Cookie: basket=ID; Path=/\n\n", "303 See Other\nLocation: /baskets/ID\n\n"} {
+		inc := Incident{Requests: []Request{{Text: "POST /open\n\n", Reply: strings.ReplaceAll(form, "ID", "b111")}, {Text: "POST /checkout\nCookie: basket=b111\n\n"}}}
+		reply, _ := parse(strings.ReplaceAll(form, "ID", "b222"))
+		if sent := string(inc.words(1, []*httpwire.Message{reply})); !strings.Contains(sent, "basket=b222") {
+			t.Errorf("after %q it sends %q", form, sent)
+		}
 	}
 }
