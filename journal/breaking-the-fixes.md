@@ -14,7 +14,7 @@
 **What it showed.**
 
 - Twelve of the 19 later finds were regressions, and the unit tests of each had passed. Four came from one rule about systemd, whose stand-in was tidier than the real program.
-- A rule that adds doubt fails in both directions. [TB5](bugs/TB5-rerun-passes-through-a-cut-link.md) was fixed too narrowly, its variant [TE2](bugs/TE2-cut-that-outlasts-the-window.md) too widely, and the first try at [TF1](bugs/TF1-unread-receipt-looks-like-a-cut.md) brought TE2 back. Only running all three cases after each change showed that.
+- A rule that adds doubt fails in both directions. [TB5](bugs/TB5-a-rerun-passes-through-a-cut-link.md) was fixed too narrowly, its variant [TE2](bugs/TE2-cut-that-outlasts-the-window.md) too widely, and the first try at [TF1](bugs/TF1-unread-receipt-looks-like-a-cut.md) brought TE2 back. Only running all three cases after each change showed that.
 - A cost that a bug's page names is worth a case. TE2's page named TF1 before it was found.
 - An overloaded machine found [a true bug](bugs/N-slow-recorders-admit-a-changing-config.md) as well as a false alarm, so neither kind of failure can be dismissed unread.
 
