@@ -18,7 +18,7 @@
 - A cost that a bug's page names is worth a case. TE2's page named TF1 before it was found.
 - An overloaded machine found [a true bug](bugs/N-slow-recorders-admit-a-changing-config.md) as well as a false alarm, so neither kind of failure can be dismissed unread.
 
-**Not tried.** Nobody tried to break the fixes of TD4 to TD7, TE9, TF1, TF3 or SF6. Kubernetes, power loss, the team's server and the deletion of data were only read, or barely tested. Nothing ran at full size.
+**Not tried.** Nobody tried to break the fixes of TD4 to TD7, TE9, TF1, TF3 or SF6, or the two that came of [the fourth run](test-queue.md#while-09-was-made) of the whole suite. Kubernetes, power loss, the team's server and the deletion of data were only read, or barely tested. Nothing ran at full size.
 
 **Leads, by reading.**
 

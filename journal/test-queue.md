@@ -165,6 +165,8 @@ The first two runs shared the machine with other work, at a load of 250 to 370.
 | 1 | `TestAConfigIsTakenUpOnlyOnceItHasStoppedChanging` | [The product](bugs/N-slow-recorders-admit-a-changing-config.md). Only the overload showed it, and the test now stages it. |
 | 2 | `TestAMaskedAnswerHoldsNothingThatAServiceMayHaveWritten` | [The product](bugs/N-a-verdicts-condition-is-not-masked.md). |
 | 2 | `TestAHostIsNotRemovedOnceItsAgentIsReadyAgain` | The machine, by its log: etcd took 18 s to be founded, and then timed out on every recorder for half a minute. The test is unchanged. |
+| 4 | The demonstration | [The product](bugs/N-another-race-spoils-a-cure.md). Run 3 had passed. |
+| 4 | `TestThePageLeadsFromAShipmentToItsCause` | [The product](bugs/N-client-waits-for-a-second-record.md), when a reply's length fell just over a limit. |
 
 ## A starved service's memory
 

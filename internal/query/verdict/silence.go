@@ -368,6 +368,9 @@ func (s *silence) ambiguity() *objection {
 // anotherVictim objects to a match that only the rerun has, if the story's work raised it, or it names a rival of the story's.
 // The change has then only turned who loses the race.
 func (s *silence) anotherVictim() *objection {
+	if s.hasBothRivals() {
+		return nil
+	}
 	timeless := func(found symptom) string { return times.ReplaceAllString(found.text, "") }
 	for _, found := range s.changed.unrelated {
 		names := s.changed.namesIn(found)
@@ -399,9 +402,22 @@ func (s *silence) namesRival(id string) bool {
 			named = append(named, c)
 		}
 	}
-	return slices.ContainsFunc(own, func(a *call) bool {
-		return slices.ContainsFunc(named, func(b *call) bool {
-			return a.method == b.method && a.request.process.Service == b.request.process.Service && a.began <= b.ended && b.began <= a.ended
-		})
-	})
+	return slices.ContainsFunc(own, func(a *call) bool { return slices.ContainsFunc(named, a.mayRace) })
+}
+
+// hasBothRivals reports whether two of the story's own requests from outside may have raced.
+// Its text then names what they raced for, and a match without it is of another race.
+func (s *silence) hasBothRivals() bool {
+	var own []*call
+	for _, c := range s.was.calls {
+		if c.serves && c.peer == 0 && s.recorded.story[c.request.id()] != 0 {
+			own = append(own, c)
+		}
+	}
+	return slices.ContainsFunc(own, func(a *call) bool { return slices.ContainsFunc(own, a.mayRace) })
+}
+
+// mayRace reports whether another request is like this one, and was served beside it.
+func (c *call) mayRace(other *call) bool {
+	return c != other && c.method == other.method && c.request.process.Service == other.request.process.Service && c.began <= other.ended && other.began <= c.ended
 }

@@ -92,6 +92,19 @@ func TestAChangeThatTurnsWhoLosesARaceIsNoCure(t *testing.T) {
 	}
 }
 
+func TestAnotherRaceDoesNotSpoilTheCureOfAStoryThatHasBothRivals(t *testing.T) {
+	const own, other = "POST /book?id=SHP-1", "POST /book?id=SHP-2"
+	race := func(alarm string, late int64) []entry {
+		return []entry{
+			{10 + late, abi.Deliver, 5, own}, {150, abi.Deliver, 6, own}, {200, abi.Deliver, 7, other}, {400, abi.Send, 5, own},
+			{410, abi.Send, 6, own}, {450, abi.Output, 1, alarm + "\n"}, {451, abi.Send, 7, other},
+		}
+	}
+	if why := objectionAbout(t, "SHP-1", race("DOUBLE BOOKING of SHP-1", 0), race("DOUBLE BOOKING of SHP-2", 100)); why != "" {
+		t.Error(why)
+	}
+}
+
 func TestAPremiseAboutTheStorysOwnProcessLeavesAVerdictUnconfirmed(t *testing.T) {
 	const order = "POST /order?id=SHP-1"
 	for process, isConfirmed := range map[string]bool{"desk": false, "a bystander": true} {

@@ -61,7 +61,15 @@ func (t *talk) endsReply(x *baseline.Exchange, b []byte) bool {
 		recorded += ask.Result
 	}
 	isLike := func(size int64) bool { return max(size-int64(len(b)), int64(len(b))-size) <= size/16+2 }
-	return t.size >= recorded || len(b) < buffer && (t.pieces >= len(x.Asks) || !isLike(x.Asks[t.pieces-1].Result))
+	return t.size >= recorded || len(b) < buffer && (t.pieces >= len(x.Asks) || !isLike(x.Asks[t.pieces-1].Result) || fallsShortOfACut(b, x.Asks[t.pieces-1].Result))
+}
+
+// fallsShortOfACut reports whether a record of TLS is shorter than a recorded one that Go had cut at its limit, and so is all that there was.
+// That limit begins at one packet, and grows by one with each record.
+func fallsShortOfACut(record []byte, recorded int64) bool {
+	const packet, overhead13, overhead12 = 1208, 22, 29
+	isAtLimit := (recorded-overhead13)%(packet-overhead13) == 0 || (recorded-overhead12)%(packet-overhead12) == 0
+	return len(record) > 0 && record[0] == applicationData && int64(len(record)) < recorded && recorded >= packet && isAtLimit
 }
 
 // methodAsked is that of the client's last request, if it is HTTP/1.
@@ -75,8 +83,10 @@ func (t *talk) methodAsked() string {
 // closeNotify is the most bytes with which TLS ends a connection.
 const closeNotify = 31
 
+// The types of TLS's records.
+const alert, applicationData = 21, 23
+
 func isAlert(b []byte) bool {
-	const alert, applicationData = 21, 23
 	return len(b) > 0 && len(b) <= closeNotify && (b[0] == alert || b[0] == applicationData)
 }
 
