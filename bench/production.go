@@ -42,6 +42,8 @@ func productionBenchmark(flags *flag.FlagSet) func(context.Context, *rig, *figur
 	flags.StringVar(&b.team, "team", "", "the `addresses` of several computers, with ports and with commas between; each runs this with the same flags but -me")
 	flags.IntVar(&b.me, "me", 0, "this computer's place in -team, from 0; the first has the database")
 	flags.IntVar(&b.options.Servers, "servers", 1, "how many of the next in -team have the caches and the recorders; the rest have the hosts")
+	flags.IntVar(&b.options.WorkerMembers, "worker-computers", 0, "how many of the last in -team have the workers, and no hosts (default: the workers are beside the hosts)")
+	flags.StringVar(&b.storm.LoseHostOf, "lose-host-of", "", "let only hosts that run this `service` vanish; with booking, some double bookings pass through them")
 	return func(ctx context.Context, r *rig, f *figures) (err error) {
 		if b.warmUp <= 0 || b.calm <= 0 || b.storm.Length <= 0 || b.window <= 0 {
 			return errors.New("-warm-up, -calm, -for and -window must be above 0")

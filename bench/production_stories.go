@@ -8,12 +8,15 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"reprise.dev/reprise/examples/production/profile"
 )
 
 // A storyChoice says which double bookings an audit asks about, and what it asks.
 type storyChoice struct {
 	from, to  time.Duration // since the faults began
 	spread    bool
+	lostHost  bool
 	shipments []string
 	skipped   []string
 	atOnce    int
@@ -26,6 +29,7 @@ func (c *storyChoice) declare(flags *flag.FlagSet) {
 	flags.DurationVar(&c.from, "from", 0, "ask only about what happened from this long after the faults began; the calm time before them is below 0")
 	flags.DurationVar(&c.to, "to", 0, "and until this long after they began (default: their end; with a -from below 0, their beginning)")
 	flags.BoolVar(&c.spread, "spread", false, "take one of the -stories from each equal part of that time (default: the shortest stories of it all)")
+	flags.BoolVar(&c.lostHost, "lost-host", false, "take only stories that passed through a host which vanished later")
 	flags.IntVar(&c.atOnce, "at-once", 1, "how many of the -stories to ask about at once")
 	flags.Func("shipment", "ask about the double booking of this `id`, in place of the -stories; it may be repeated", func(id string) error {
 		c.shipments = append(c.shipments, id)
@@ -51,7 +55,10 @@ func (c *storyChoice) within(faults span) span {
 }
 
 // of returns at most n of the incidents of some time, which are in order of preference.
-func (c *storyChoice) of(all []incident, within span, n int) (chosen []incident) {
+func (c *storyChoice) of(all []incident, within span, losses []profile.Loss, n int) (chosen []incident) {
+	if c.lostHost {
+		all = slices.DeleteFunc(slices.Clone(all), func(in incident) bool { return !slices.ContainsFunc(losses, in.passedThrough) })
+	}
 	if c.shipments != nil {
 		return slices.DeleteFunc(all, func(in incident) bool { return !slices.Contains(c.shipments, in.shipment) })
 	}
@@ -99,6 +106,11 @@ func incidents(run span, truth *liveLogs, lacking gaps, seed uint64) (all []inci
 			len(b.lines)-len(a.lines), cmp.Compare(draw(a.shipment), draw(b.shipment)))
 	})
 	return all
+}
+
+// passedThrough reports whether a host had a part in the incident, which was over well before it vanished.
+func (in incident) passedThrough(loss profile.Loss) bool {
+	return in.alarm.at.Add(stragglers).Before(loss.At) && slices.ContainsFunc(in.lines, func(l *liveLine) bool { return l.node.Host == loss.Host })
 }
 
 func (in incident) length() time.Duration { return in.alarm.at.Sub(in.lines[0].at) }

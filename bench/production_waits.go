@@ -53,7 +53,7 @@ func (a *audit) choose(lacking gaps) (requests [][]*liveLine, doubleBookings []i
 		return nil, nil, err
 	}
 	sampled, all := sampledIn(within, truth), incidents(within, truth, lacking, a.seed)
-	doubleBookings = a.choice.of(all, within, a.stories)
+	doubleBookings = a.choice.of(all, within, a.Losses, a.stories)
 	log.Printf("that time has %d double bookings, of which %d are to be asked about", len(all), len(doubleBookings))
 	wide := slices.DeleteFunc(slices.Clone(sampled), func(id string) bool { return !isWide(truth.byShipment[id]) })
 	if len(sampled) < a.histories || len(doubleBookings) == 0 && a.stories > 0 {

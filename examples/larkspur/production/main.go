@@ -6,6 +6,7 @@
 //	LARKSPUR_POSTGRES  for booking, the database's URL
 //	LARKSPUR_REDIS     for booking, the address of its region's cache
 //	LARKSPUR_COMPUTE   for a desk, the cores that its handlers compute on, on average
+//	LARKSPUR_PROBE     how often to ask a callee for its health
 package main
 
 import (
@@ -17,6 +18,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
@@ -54,6 +56,13 @@ func run() error {
 			return fmt.Errorf("LARKSPUR_COMPUTE: %w", err)
 		}
 		node.Middleware.Server = []grpc.ServerOption{grpc.ChainUnaryInterceptor((&planner{cores: cores}).intercept)}
+	}
+	if text := os.Getenv("LARKSPUR_PROBE"); text != "" {
+		every, err := time.ParseDuration(text)
+		if err != nil {
+			return fmt.Errorf("LARKSPUR_PROBE: %w", err)
+		}
+		probe(ctx, every, log)
 	}
 	observe := func(m proto.Message, _ bool) {
 		// One shipment in ten is logged at every hop. A recorded history can be checked against these lines.

@@ -1,6 +1,7 @@
 package profile
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -14,7 +15,9 @@ import (
 type Run struct {
 	Length time.Duration
 	Faults bool
-	Seed   uint64 // the same seed gives the same run, so a fleet must not see one twice
+	// LoseHostOf names a service. Only hosts that run it vanish; if it is empty, any does.
+	LoseHostOf string
+	Seed       uint64 // the same seed gives the same run, so a fleet must not see one twice
 }
 
 // Reports are what larkspur-load printed in a run, as JSON.
@@ -27,7 +30,7 @@ type Reports struct {
 func (f *Fleet) Drive(ctx context.Context, run Run) (seen Reports, err error) {
 	var group errgroup.Group
 	group.Go(func() error { return harness.SleepUntil(ctx, time.Now().Add(run.Length)) }) // other members' customers may be the only ones
-	if share := f.layout.shareOfCustomers(f.Team.Me); share > 0 {
+	if share := cmp.Or(f.Traffic, 1) * f.layout.shareOfCustomers(f.Team.Me); share > 0 {
 		group.Go(func() error {
 			report, err := harness.Execute(f.Load(ctx, "-for", run.Length.String(), "-share", fmt.Sprint(share), "-seed", fmt.Sprint(run.Seed+uint64(f.Team.Me)<<32)))
 			seen.Customers = report.Stdout
@@ -40,7 +43,7 @@ func (f *Fleet) Drive(ctx context.Context, run Run) (seen Reports, err error) {
 	})
 	group.Go(func() error { return f.sendWideRequests(ctx, run) })
 	if run.Faults {
-		group.Go(func() error { return f.faults(ctx, run.Seed, run.Length) })
+		group.Go(func() error { return f.faults(ctx, run) })
 	}
 	err = group.Wait()
 	return seen, err

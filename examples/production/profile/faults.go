@@ -41,13 +41,16 @@ func (f *Fleet) Losses() []Loss {
 
 // faults deals the profile's faults for some time, and returns once the last has ended. The same seed gives the same faults.
 // Every member of a team deals all of them, and each takes effect on the member that has its victim.
-func (f *Fleet) faults(ctx context.Context, seed uint64, length time.Duration) error {
+func (f *Fleet) faults(ctx context.Context, run Run) error {
 	loseHostEvery := Cycle
-	if length >= longWindow {
+	if run.Length >= longWindow {
 		loseHostEvery = longWindow
 	}
 	start, deploys := time.Now(), 0
-	processes, hosts := f.layout.Processes, f.layout.Hosts
+	processes, hosts := f.layout.Processes, f.layout.hostsOf(run.LoseHostOf)
+	if len(hosts) == 0 {
+		return fmt.Errorf("no host runs %q", run.LoseHostOf)
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	for i, fault := range []struct {
 		first, every time.Duration
@@ -62,9 +65,9 @@ func (f *Fleet) faults(ctx context.Context, seed uint64, length time.Duration) e
 		{25 * time.Second, loseHostEvery, func(pick int) error { return f.LoseHost(ctx, hosts[pick%len(hosts)].Name) }},
 		{55 * time.Second, Cycle, func(pick int) error { return f.Cut(ctx, pick%len(Clusters), (pick+1)%len(Clusters), cutLength) }},
 	} {
-		random := rand.New(rand.NewPCG(seed, uint64(i)))
+		random := rand.New(rand.NewPCG(run.Seed, uint64(i)))
 		group.Go(func() error {
-			for at := fault.first; at < length; at += fault.every {
+			for at := fault.first; at < run.Length; at += fault.every {
 				if err := harness.SleepUntil(ctx, start.Add(at)); err != nil {
 					return err
 				}

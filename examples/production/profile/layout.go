@@ -59,6 +59,13 @@ func (p *process) listener() netip.AddrPort {
 	return netip.MustParseAddrPort(strings.TrimPrefix(p.listensAt(), "tls://"))
 }
 
+// hostsOf lists the hosts that run a service, or all of them for "".
+func (l *layout) hostsOf(service string) []*host {
+	return slices.DeleteFunc(slices.Clone(l.Hosts), func(h *host) bool {
+		return service != "" && !slices.ContainsFunc(l.Processes, func(p *process) bool { return p.Host == h.Name && p.Service == service })
+	})
+}
+
 // A route is how one process reaches another.
 type route int
 

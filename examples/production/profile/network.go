@@ -97,9 +97,8 @@ type network struct {
 // route makes a machine the router of a cluster.
 func (n *network) route(cluster int, router *machine) error {
 	n.routers[cluster] = router
-	err := router.do(func() (err error) {
-		n.wan.tunnels[cluster], err = openTunnel("wan")
-		return errors.Join(err, os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0))
+	err := router.do(func() error {
+		return errors.Join(n.wan.connect(cluster, "wan"), os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0))
 	})
 	if err != nil {
 		return err

@@ -46,13 +46,15 @@ type Options struct {
 	WorkerData      string // a folder for the workers' data; if empty, Dir has it
 	Team            *Team  // if nil, this computer runs it all
 	Servers         int    // how many of the team's members have the caches and the recorders
+	WorkerMembers   int    // how many of its last members have the workers, and nothing else; if 0, those with hosts have them
 	CheckpointEvery time.Duration
-	Compute         float64 // scales the handlers' work; at 1, each process that computes averages 0.2 of a core
-	SmallLogs       bool    // as in the config
-	Serial          bool    // turns offload off
-	Shapes          bool    // adds wide requests, a hot process and large heaps
-	Wide            bool    // adds only the wide requests
-	Sidecars        bool    // every call passes a proxy, or source NAT if it uses TLS
+	ProbeEvery      time.Duration // how often each process asks one of its callees for its health; if 0, never
+	Compute         float64       // scales the handlers' work; at 1, each process that computes averages 0.2 of a core
+	Traffic         float64       // scales the customers' requests; if 0, they are Larkspur's usual
+	Serial          bool          // turns offload off
+	Shapes          bool          // adds wide requests, a hot process and large heaps
+	Wide            bool          // adds only the wide requests
+	Sidecars        bool          // every call passes a proxy, or source NAT if it uses TLS
 	Log             func(format string, args ...any)
 }
 
@@ -65,7 +67,8 @@ func (o *Options) AddFlags(flags *flag.FlagSet) {
 	flags.IntVar(&o.WorkerCores, "worker-cores", 0, "how many tasks each worker runs at once (default: one for each core of its computer)")
 	flags.StringVar(&o.WorkerData, "worker-data", "", "a `folder` for the workers' data, so that they take no room from the hosts' caches (default: the fleet's)")
 	flags.DurationVar(&o.CheckpointEvery, "checkpoint-every", time.Minute, "the length of an epoch")
-	flags.BoolVar(&o.SmallLogs, "small-logs", false, "set small_logs in the fleet's config")
+	flags.DurationVar(&o.ProbeEvery, "probe-every", time.Second, "how often each process asks one of its callees for its health, from a timer; 0 for never")
+	flags.Float64Var(&o.Traffic, "traffic", 1, "scales the customers' requests, so that a fleet of many processes fits on few cores")
 	flags.BoolVar(&o.Serial, "serial", false, "turn offload off in the fleet's config")
 	// These two make the fleet harder. Use them to find limits. They are off so that figures can be compared with earlier
 	// releases'. See journal/production-profile.md.
@@ -207,7 +210,7 @@ func (f *Fleet) await(ctx context.Context, name string, ready func() bool) error
 	return nil
 }
 
-func (f *Fleet) startNetwork(context.Context) (err error) {
+func (f *Fleet) startNetwork(ctx context.Context) (err error) {
 	f.network.wan.team, f.network.wan.owners = f.Team, f.layout.owners
 	for _, link := range f.layout.Links {
 		a, b := slices.Index(Clusters[:], link.Between[0]), slices.Index(Clusters[:], link.Between[1])
@@ -228,7 +231,7 @@ func (f *Fleet) startNetwork(context.Context) (err error) {
 			return err
 		}
 	}
-	if err := f.network.wan.start(); err != nil {
+	if err := f.network.wan.start(ctx); err != nil {
 		return err
 	}
 	if f.engineer, err = f.addMachine(); err != nil {

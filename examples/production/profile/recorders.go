@@ -103,9 +103,6 @@ func (f *Fleet) writeConfig() error {
 		clusters = append(clusters, cluster)
 	}
 	config := object{"checkpoint_every": f.CheckpointEvery.String(), "faults": true, "clusters": clusters}
-	if f.SmallLogs {
-		config["small_logs"] = true
-	}
 	if f.Serial {
 		config["offload"] = false
 	}

@@ -2,12 +2,14 @@ package profile
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"net"
 	"net/netip"
 	"os"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -16,17 +18,25 @@ import (
 // A wan carries IP packets between the clusters' routers, late. It works on packets, so TCP and UDP behave as on a
 // long link, whoever sends them. The kernel's netem would do the same, but many kernels are built without it.
 // A packet for another member of the team goes there in a UDP datagram, once it has waited here.
+//
+// A write to a tunnel runs the kernel's whole receiving path, so one goroutine cannot carry a busy computer's packets.
+// The kernel therefore deals them to several lanes: a router's by their connection, and a member's by their sender.
 type wan struct {
-	team    *Team
-	owners  map[netip.Addr]int
-	socket  *net.UDPConn // nil in a team of one
-	tunnels [len(Clusters)]*os.File
-	delay   [len(Clusters)][len(Clusters)]time.Duration
-	cut     [len(Clusters)][len(Clusters)]atomic.Bool
+	team   *Team
+	owners map[netip.Addr]int
+	lanes  [8]lane
+	delay  [len(Clusters)][len(Clusters)]time.Duration
+	cut    [len(Clusters)][len(Clusters)]atomic.Bool
 }
 
-// packetsInFlight bounds each direction of a link. Beyond it, packets are dropped.
-const packetsInFlight = 1 << 15
+// A lane keeps its packets in order, and shares no descriptor with another.
+type lane struct {
+	socket  *net.UDPConn // nil in a team of one
+	tunnels [len(Clusters)]*os.File
+}
+
+// packetsInFlight bounds each direction of a link, in each lane. Beyond it, packets are dropped.
+const packetsInFlight = 1 << 13
 
 type packet struct {
 	from, to int // clusters
@@ -35,13 +45,23 @@ type packet struct {
 	data     []byte
 }
 
-// openTunnel makes a TUN device in the calling thread's network.
+// connect makes a cluster's TUN device, in the calling thread's network.
+func (w *wan) connect(cluster int, device string) (err error) {
+	for i := range w.lanes {
+		if w.lanes[i].tunnels[cluster], err = openTunnel(device); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// openTunnel adds a queue to a TUN device, which it makes if need be.
 func openTunnel(name string) (*os.File, error) {
 	request, err := unix.NewIfreq(name)
 	if err != nil {
 		return nil, err
 	}
-	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
+	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_MULTI_QUEUE)
 	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
 	if err != nil {
 		return nil, &os.PathError{Op: "open", Path: "/dev/net/tun", Err: err}
@@ -56,42 +76,52 @@ func openTunnel(name string) (*os.File, error) {
 // socketBuffer holds a tenth of a second of a busy member's packets.
 const socketBuffer = 32 << 20
 
-// start forwards packets until the wan is closed.
-func (w *wan) start() (err error) {
-	if len(w.team.Members) > 1 {
-		if w.socket, err = net.ListenUDP("udp4", net.UDPAddrFromAddrPort(w.team.Members[w.team.Me])); err != nil {
-			return err
-		}
-		raw, err := w.socket.SyscallConn()
-		if err != nil {
-			return err
-		}
-		var refusal error
-		err = raw.Control(func(fd uintptr) {
-			refusal = errors.Join(unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, socketBuffer),
+// listen opens one of the sockets that share an address.
+func listen(ctx context.Context, address netip.AddrPort) (*net.UDPConn, error) {
+	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) (refusal error) {
+		err := raw.Control(func(fd uintptr) {
+			refusal = errors.Join(unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1),
+				unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, socketBuffer),
 				unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, socketBuffer))
 		})
-		if err := errors.Join(err, refusal); err != nil {
-			return err
-		}
-		go w.each(w.socket, func(p packet) {
-			if p.member == w.team.Me {
-				w.deliver(p)
-			}
-		})
+		return errors.Join(err, refusal)
+	}}
+	socket, err := config.ListenPacket(ctx, "udp4", address.String())
+	if err != nil {
+		return nil, err
 	}
-	for _, tunnel := range w.tunnels {
-		go w.carry(tunnel)
+	return socket.(*net.UDPConn), nil
+}
+
+// start forwards packets until the wan is closed.
+func (w *wan) start(ctx context.Context) (err error) {
+	for i := range w.lanes {
+		l := &w.lanes[i]
+		if len(w.team.Members) > 1 {
+			if l.socket, err = listen(ctx, w.team.Members[w.team.Me]); err != nil {
+				return err
+			}
+			go w.each(l.socket, func(p packet) {
+				if p.member == w.team.Me {
+					w.deliver(l, p)
+				}
+			})
+		}
+		for _, tunnel := range l.tunnels {
+			go w.carry(l, tunnel)
+		}
 	}
 	return nil
 }
 
 func (w *wan) close() {
-	for _, tunnel := range w.tunnels {
-		tunnel.Close()
-	}
-	if w.socket != nil {
-		w.socket.Close()
+	for _, l := range w.lanes {
+		for _, tunnel := range l.tunnels {
+			tunnel.Close()
+		}
+		if l.socket != nil {
+			l.socket.Close()
+		}
 	}
 }
 
@@ -127,7 +157,7 @@ func (w *wan) each(source io.Reader, handle func(packet)) {
 }
 
 // carry forwards what one router sends, until its tunnel is closed.
-func (w *wan) carry(tunnel io.Reader) {
+func (w *wan) carry(l *lane, tunnel io.Reader) {
 	var links [len(Clusters)]chan packet
 	for to := range links {
 		links[to] = make(chan packet, packetsInFlight)
@@ -135,13 +165,13 @@ func (w *wan) carry(tunnel io.Reader) {
 		go func() {
 			for p := range links[to] {
 				time.Sleep(time.Until(p.due))
-				w.deliver(p)
+				w.deliver(l, p)
 			}
 		}()
 	}
 	w.each(tunnel, func(p packet) {
 		if p.from == p.to {
-			w.deliver(p)
+			w.deliver(l, p)
 			return
 		}
 		p.due, p.data = time.Now().Add(w.delay[p.from][p.to]), bytes.Clone(p.data)
@@ -153,13 +183,13 @@ func (w *wan) carry(tunnel io.Reader) {
 }
 
 // deliver ignores errors, since a network may lose a packet.
-func (w *wan) deliver(p packet) {
+func (w *wan) deliver(l *lane, p packet) {
 	switch {
 	case w.cut[p.from][p.to].Load():
 	case p.member == w.team.Me:
-		_, _ = w.tunnels[p.to].Write(p.data)
+		_, _ = l.tunnels[p.to].Write(p.data)
 	default:
-		_, _ = w.socket.WriteToUDPAddrPort(p.data, w.team.Members[p.member])
+		_, _ = l.socket.WriteToUDPAddrPort(p.data, w.team.Members[p.member])
 	}
 }
 

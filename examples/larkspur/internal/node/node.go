@@ -35,7 +35,11 @@ var Middleware = struct {
 	Dial      []grpc.DialOption
 	Handler   func(http.Handler) http.Handler
 	Transport func(http.RoundTripper) http.RoundTripper
+	Serving   func(grpc.ServiceRegistrar)    // is shown each server, before it listens
+	Dialled   func(grpc.ClientConnInterface) // is shown each connection that Dial makes
 }{
+	Serving:   func(grpc.ServiceRegistrar) {},
+	Dialled:   func(grpc.ClientConnInterface) {},
 	Handler:   func(h http.Handler) http.Handler { return h },
 	Transport: func(t http.RoundTripper) http.RoundTripper { return t },
 }
@@ -61,6 +65,7 @@ func (n *Node) ServeGRPC(ctx context.Context, register func(grpc.ServiceRegistra
 	}
 	server := grpc.NewServer(options...)
 	register(server)
+	Middleware.Serving(server)
 	defer server.Stop()
 	return n.serve(ctx, server.Serve, server.GracefulStop)
 }

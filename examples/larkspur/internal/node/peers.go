@@ -43,6 +43,7 @@ func Dial[Client any](addresses []string, client func(grpc.ClientConnInterface) 
 		if err != nil {
 			return nil, fmt.Errorf("peer %s: %w", address, err)
 		}
+		Middleware.Dialled(conn)
 		peers = append(peers, client(conn))
 	}
 	return peers, nil
