@@ -17,6 +17,7 @@ import (
 	"reprise.dev/reprise/internal/query/scope"
 	"reprise.dev/reprise/internal/query/trace"
 	"reprise.dev/reprise/internal/store/catalog"
+	"reprise.dev/reprise/internal/threshold"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -99,7 +100,7 @@ type historyQuestion struct {
 // hunt returns the search for a question, but for its Reach, and a Fetcher that hears its replays.
 func (a *app) hunt(q historyQuestion) (inspect.Search, inspect.Hunt, trace.Fetcher) {
 	search := inspect.Search{Text: q.Text, Decoded: q.Decoded, Progress: a.replayProgress(), Remember: true}
-	hunt := inspect.Hunt{Around: q.Around, Within: q.Within, Gap: q.Gap, SpareEvents: inspect.SpareEvents}
+	hunt := inspect.Hunt{Around: q.Around, Within: q.Within, Gap: q.Gap, SpareEvents: threshold.Of.SpareEvents}
 	if q.Thorough {
 		hunt.SpareEvents = math.MaxUint64
 	}

@@ -16,6 +16,7 @@ import (
 	"reprise.dev/reprise/internal/replay/images"
 	"reprise.dev/reprise/internal/store/catalog"
 	"reprise.dev/reprise/internal/task"
+	"reprise.dev/reprise/internal/threshold"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -101,7 +102,7 @@ func runHistory(ctx context.Context, env *task.Env, call historyCall) (told hist
 	} else if err != nil {
 		return told, failureOf(err)
 	}
-	if told.Plan, err = lazy.StubPlan(window.Story{Affinity: call.Affinity, Note: scope.NoteOf(lazy)}, window.MostPartsOfStub); err != nil {
+	if told.Plan, err = lazy.StubPlan(window.Story{Affinity: call.Affinity, Note: scope.NoteOf(lazy)}, threshold.Of.MostPartsOfStub); err != nil {
 		return told, err
 	}
 	told.Stdout = stdout.Bytes()

@@ -5,6 +5,7 @@ import (
 	"io"
 	"time"
 
+	"reprise.dev/reprise/internal/threshold"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -13,13 +14,9 @@ import (
 //
 // Invariant: nothing is printed once a fetch has failed. A reader may have taken that for a log with nothing in it.
 
-// largeWindow is the size, in seconds of one process, from which a window is not fetched whole for a narrow question.
-// It is about 2 GB. A smaller one is quicker to fetch once, and keep for the next question.
-const largeWindow = 50_000
-
 // isLarge reports whether an opened window is that large, and can be read through a Remote.
 func isLarge(w *window.Window) bool {
-	return w.Opened != nil && !w.InPart() && !w.Opened.Reads && processSeconds(w) >= largeWindow
+	return w.Opened != nil && !w.InPart() && !w.Opened.Reads && processSeconds(w) >= threshold.Of.LargeWindow
 }
 
 // processSeconds is the most that an opened window may have.
@@ -44,7 +41,7 @@ func lacksLargePlan(w *window.Window) bool {
 			lived += time.Duration(s.To-s.From) * time.Microsecond
 		}
 	}
-	return lived >= largeWindow*time.Second
+	return lived >= time.Duration(threshold.Of.LargeWindow)*time.Second
 }
 
 // readRemotely gives a command on a worker its window, from a plan that has been ordered and cut.

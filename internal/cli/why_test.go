@@ -6,13 +6,14 @@ import (
 	"strings"
 	"testing"
 
+	"reprise.dev/reprise/internal/threshold"
 	"reprise.dev/reprise/internal/window"
 	"reprise.dev/reprise/internal/window/windowtest"
 )
 
 func TestWhyOnALargeFleetsHistoryFetchesNothingAndSaysSo(t *testing.T) {
 	t.Setenv("REPRISE_CONFIG", "")
-	for seconds, want := range map[int64]string{1: "cannot be fetched", largeWindow / 2: "Only the story's processes were read"} {
+	for seconds, want := range map[int64]string{1: "cannot be fetched", threshold.Of.LargeWindow / 2: "Only the story's processes were read"} {
 		b := windowtest.New(t)
 		first, between, last := b.Born("first"), b.Born("between"), b.Born("last")
 		checkpoint := func(epoch int64) {

@@ -15,6 +15,7 @@ import (
 	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/store/catalog"
 	"reprise.dev/reprise/internal/task"
+	"reprise.dev/reprise/internal/threshold"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -80,7 +81,7 @@ func (s *Server) searchFleet(ctx context.Context, m *meter, text string, when ti
 	const gap = 5 * time.Second
 	story, err := fleetsearch.Search{
 		Search:  inspect.Search{Text: text, Most: maxEvents, Remember: true, Progress: m.of("Searching the hosts, and replaying what they find")},
-		Hunt:    inspect.Hunt{Around: when.UnixMicro(), Within: alerts.Before, Gap: gap, SpareEvents: inspect.SpareEvents},
+		Hunt:    inspect.Hunt{Around: when.UnixMicro(), Within: alerts.Before, Gap: gap, SpareEvents: threshold.Of.SpareEvents},
 		Request: request(dir, m),
 	}.Run(ctx, c)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/query/scope"
 	"reprise.dev/reprise/internal/query/trace"
+	"reprise.dev/reprise/internal/threshold"
 )
 
 // A search from a time goes no further than the first of these, and ends when the text has been absent for the second.
@@ -59,7 +60,7 @@ func (a *asking) search(ctx context.Context, m *meter) (*inspect.History, error)
 	if a.Near == 0 {
 		return a.in.History(ctx, q)
 	}
-	return inspect.Trace(ctx, q, inspect.Hunt{Reach: a.in.Around(a.Near), Around: a.Near, Within: huntWithin, Gap: huntGap, SpareEvents: inspect.SpareEvents})
+	return inspect.Trace(ctx, q, inspect.Hunt{Reach: a.in.Around(a.Near), Around: a.Near, Within: huntWithin, Gap: huntGap, SpareEvents: threshold.Of.SpareEvents})
 }
 
 func (a *asking) trace(ctx context.Context) (*trace.Trace, error) {

@@ -47,9 +47,6 @@ func (m *Manifest) IsStub() bool {
 // IsAbridged reports whether a stub, or its plan, lacks the plan's processes.
 func (m *Manifest) IsAbridged() bool { return m.Story != nil && m.Story.Abridged }
 
-// MostPartsOfStub is how many parts of logs the plan of a stub may list. Each takes some hundreds of bytes.
-const MostPartsOfStub = 10_000
-
 // StubPlan returns the encoded plan of a lazy window's stub, which is abridged if it has over so many parts. The Story needs no Segments.
 func (w *Window) StubPlan(story Story, mostParts int) ([]byte, error) {
 	shared, err := w.SharedPlan()

@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"reprise.dev/reprise/internal/threshold"
 	"reprise.dev/reprise/internal/window"
 	"reprise.dev/reprise/internal/window/windowtest"
 )
@@ -31,7 +32,7 @@ func TestAnAbridgedStubLeadsToTheSameStoryAsAWholeOne(t *testing.T) {
 		ok(t, err)
 		return kept
 	}
-	whole, abridged := stubPlan(window.MostPartsOfStub), stubPlan(0)
+	whole, abridged := stubPlan(threshold.Of.MostPartsOfStub), stubPlan(0)
 	if whole.IsAbridged() || !abridged.IsAbridged() || len(abridged.Processes) > 0 {
 		t.Fatal("only the second plan is to be abridged")
 	}

@@ -19,7 +19,7 @@ const internal = "reprise.dev/reprise/internal/"
 // A part is a folder of internal/, with everything below it that is not a part itself.
 // It may import only the parts of earlier layers.
 var layers = [][]string{
-	{"hostid", "beat", "parallel", "connlimit", "quantity", "steps"},
+	{"hostid", "beat", "parallel", "connlimit", "quantity", "steps", "threshold"},
 	{"clockbounds", "pastedtime", "ownuser"},
 	{"shim/abi", "yamlfile", "causal", "fleettime", "metrics", "threads"},
 	{"shim", "query/protocols", "format", "fault", "mode"},

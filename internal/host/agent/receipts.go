@@ -8,14 +8,13 @@ import (
 	"reprise.dev/reprise/internal/fault"
 	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/board"
+	"reprise.dev/reprise/internal/threshold"
 )
 
 const (
 	receiptLife = time.Minute
 	// flowReceiptGap is the mean time between the receipts of a cluster's hosts in which only the flows have changed.
 	flowReceiptGap = 250 * time.Millisecond
-	// smallCluster is the most hosts that post every change all the same.
-	smallCluster = 8
 )
 
 // A receiptPoster decides what a host posts of its receipts. Each recorder hears a receipt from every other, and
@@ -42,7 +41,7 @@ func (p *receiptPoster) next(r fault.Receipt, hosts int, now int64) (notices []*
 	post := func(prefix string, value []byte) {
 		notices = append(notices, &api.Notice{Key: prefix + p.host, Value: value, Posted: now, Expires: now + receiptLife.Microseconds()})
 	}
-	r.StaleFlows = hosts > smallCluster && len(r.Flows) > 0
+	r.StaleFlows = hosts > threshold.Of.SmallCluster && len(r.Flows) > 0
 	bare := r
 	bare.Flows = nil
 	whole, withoutFlows, age := encode(r), encode(bare), time.Since(p.postedAt)

@@ -11,10 +11,11 @@ import (
 	"reprise.dev/reprise/internal/fault"
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/store/board"
+	"reprise.dev/reprise/internal/threshold"
 )
 
 func TestALargeClusterPassesOnFewChangesOfFlowsAndEveryOtherChange(t *testing.T) {
-	for hosts, want := range map[int]int{smallCluster: 60, 40: 6, 1000: 3} {
+	for hosts, want := range map[int]int{threshold.Of.SmallCluster: 60, 40: 6, 1000: 3} {
 		synctest.Test(t, func(t *testing.T) {
 			p, passedOn, latest := newReceiptPoster("h"), 0, map[string]fault.Receipt{}
 			post := func(r fault.Receipt) {

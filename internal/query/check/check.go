@@ -25,6 +25,7 @@ import (
 	"reprise.dev/reprise/internal/links"
 	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/task"
+	"reprise.dev/reprise/internal/threshold"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -90,8 +91,6 @@ func (t *tally) add(u tally) {
 }
 
 const (
-	// leastEvents is how many a stretch has at least, if its epochs are short. It is a few seconds of work.
-	leastEvents = 4 << 20
 	// cacheBytes holds the unpacked logs of the hosts that are being scanned, which each of their processes reads.
 	cacheBytes = 512 << 20
 )
@@ -99,7 +98,7 @@ const (
 // Window checks w. The error is a *window.Broken if it has a hole, and a *window.Damaged for the
 // first thing found wrong. If progress is not nil, it is told how many events have passed.
 func Window(ctx context.Context, w *window.Window, progress func(done, events uint64)) (*Report, error) {
-	return inStretches(ctx, w, progress, leastEvents)
+	return inStretches(ctx, w, progress, threshold.Of.LeastChecked)
 }
 
 func inStretches(ctx context.Context, w *window.Window, progress func(done, events uint64), least uint64) (*Report, error) {

@@ -14,6 +14,7 @@ import (
 	"reprise.dev/reprise/internal/links"
 	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/task"
+	"reprise.dev/reprise/internal/threshold"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -46,7 +47,7 @@ type passed struct {
 
 // Deal is Window for a plan that has been ordered and cut, whose data the dealer's tasks fetch.
 func Deal(ctx context.Context, dealer *task.Dealer, plan *window.Manifest, progress func(done, events uint64)) (*Report, error) {
-	return deal(ctx, dealer, plan, progress, leastEvents)
+	return deal(ctx, dealer, plan, progress, threshold.Of.LeastChecked)
 }
 
 func deal(ctx context.Context, dealer *task.Dealer, plan *window.Manifest, progress func(done, events uint64), least uint64) (*Report, error) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/threshold"
 	"reprise.dev/reprise/internal/window"
 	"reprise.dev/reprise/internal/window/windowtest"
 )
@@ -164,7 +165,7 @@ func TestAHistoryGoesOnPastASilenceOrSaysWhereItStopped(t *testing.T) {
 	if err != nil || !strings.Contains(strings.Join(h.Unfinished, "\n"), "was not searched beyond") {
 		t.Errorf("with nothing to spare, it says %q: %v", h.Unfinished, err)
 	}
-	hunt.SpareEvents = SpareEvents
+	hunt.SpareEvents = threshold.Of.SpareEvents
 	if h, err = Trace(t.Context(), q, hunt); err != nil || h.From.UnixMicro() != in.From || h.To.UnixMicro() != in.To {
 		t.Errorf("it searched only %v to %v: %v", h.From, h.To, err)
 	}

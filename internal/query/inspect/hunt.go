@@ -46,9 +46,6 @@ type Opaque struct {
 	Count  int
 }
 
-// SpareEvents is the usual value of a Hunt's field. It bounds the replay that a silence can cost.
-const SpareEvents = 5_000_000
-
 // A Hunt says how to look for a history, outwards from the epoch that it is likeliest to be in.
 type Hunt struct {
 	// Reach returns that epoch, with so many earlier and later ones. If it has to put one window in

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/threshold"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -17,7 +18,6 @@ import (
 // tooManyToPair reports whether a history has so many deliveries that Races tries each only against
 // the nearest request and the nearest reply before it.
 func tooManyToPair(history []Message) bool {
-	const mostPairs = 100_000
 	pairs, earlier := 0, map[*window.Process]int{}
 	for i := range history {
 		if m := &history[i]; m.Kind == Deliver {
@@ -25,7 +25,7 @@ func tooManyToPair(history []Message) bool {
 			earlier[m.Segment.Process]++
 		}
 	}
-	return pairs > mostPairs
+	return pairs > threshold.Of.MostPairs
 }
 
 // An inbox is one process's deliveries so far in a history.

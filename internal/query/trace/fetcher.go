@@ -11,6 +11,7 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/replay"
+	"reprise.dev/reprise/internal/threshold"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -176,9 +177,6 @@ type Story struct {
 	Inspector *inspect.Inspector `json:"-"`
 }
 
-// mostTraced is how many of a history's hits have their requests traced.
-const mostTraced = 500
-
 // Story adds its requests to a history, and their other messages to its events.
 func (f Fetcher) Story(ctx context.Context, h *inspect.History) (*Story, error) {
 	var holding []format.EventID
@@ -190,7 +188,7 @@ func (f Fetcher) Story(ctx context.Context, h *inspect.History) (*Story, error) 
 	}
 	t := &Story{History: h}
 	in, err := f.Ask(ctx, h.Window, h.Window, func(n Need) bool { return n.Certain }, func(tracer *Tracer) (err error) {
-		t.Traces, err = tracer.Traces(ctx, holding[:min(len(holding), mostTraced)])
+		t.Traces, err = tracer.Traces(ctx, holding[:min(len(holding), threshold.Of.MostTraced)])
 		return err
 	})
 	if err != nil {
@@ -274,12 +272,12 @@ func nameOperations(linking []inspect.Message, spans map[format.EventID]*Span, l
 
 // pastTheLimit says, as in a History's Unfinished, which of its hits the limit has left untraced.
 func pastTheLimit(holding []format.EventID, isTraced func(format.EventID) bool) []string {
-	left := slices.DeleteFunc(slices.Clone(holding[min(len(holding), mostTraced):]), isTraced)
+	left := slices.DeleteFunc(slices.Clone(holding[min(len(holding), threshold.Of.MostTraced):]), isTraced)
 	if len(left) == 0 {
 		return nil
 	}
 	return []string{fmt.Sprintf("in the requests of %d events, from %v on: only the first %d that hold the text are traced, so those requests' other messages are not listed; search for rarer text, or give one of them to `reprise trace`",
-		len(left), left[0], mostTraced)}
+		len(left), left[0], threshold.Of.MostTraced)}
 }
 
 // Races returns the races of a history, and then makes it a Story. Its other messages show where there may be more.

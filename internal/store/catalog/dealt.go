@@ -10,6 +10,7 @@ import (
 
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/task"
+	"reprise.dev/reprise/internal/threshold"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -20,10 +21,6 @@ import (
 // the span that it is judged in, so the findings can be joined. If the tasks fail, the command judges the time itself.
 
 const (
-	// fewSummaries is how many a command reads itself. They are about 10 MB, and take less time than a worker's first answer.
-	fewSummaries = 5000
-	// summariesPerPage is about how many a task judges, unless one epoch has more.
-	summariesPerPage = 30_000
 	// coresToJudge is how many a task keeps busy.
 	coresToJudge = 6
 )
@@ -42,7 +39,7 @@ func (v *view) hostCount() (hosts int) {
 
 // sampleLength returns how much time's summaries to hold at once, in µs, if each is soon let go.
 func (c *Catalog) sampleLength(v *view) int64 {
-	return slack.Microseconds() * max(1, 2*fewSummaries/max(c.summariesIn(v, slack.Microseconds()), 1))
+	return slack.Microseconds() * max(1, 2*threshold.Of.FewSummaries/max(c.summariesIn(v, slack.Microseconds()), 1))
 }
 
 // isCostly reports whether judging some time here would read more than a few summaries.
@@ -55,7 +52,7 @@ func (c *Catalog) isCostly(v *view, times seal.Stretches) bool {
 	for _, s := range (seal.Stretches{}).With(read...) {
 		length += s.To - s.From
 	}
-	return c.summariesIn(v, length) > cmp.Or(c.few, fewSummaries)
+	return c.summariesIn(v, length) > cmp.Or(c.few, threshold.Of.FewSummaries)
 }
 
 // workersFor returns the dealer whose workers should judge some time, or nil if this process should.
@@ -71,7 +68,7 @@ func (c *Catalog) workersFor(ctx context.Context, v *view, times seal.Stretches)
 
 // pageLength returns how much time to judge at once in this process, in µs. That is less than most in a large fleet, to bound the memory.
 func (c *Catalog) pageLength(v *view, most time.Duration) int64 {
-	const mostSummaries = 4 * summariesPerPage
+	mostSummaries := 4 * threshold.Of.SummariesPerPage
 	epoch := c.settings.CheckpointEvery.Microseconds()
 	return min(most.Microseconds(), max(2, mostSummaries/max(c.summariesIn(v, epoch), 1))*epoch)
 }
@@ -79,7 +76,7 @@ func (c *Catalog) pageLength(v *view, most time.Duration) int64 {
 // pages divides some time among tasks, at the ends of Epochs. A page may have several stretches, and its pages do not overlap.
 func (c *Catalog) pages(v *view, times seal.Stretches) (pages []seal.Stretches) {
 	epoch := c.settings.CheckpointEvery.Microseconds()
-	epochs := int(max(1, min(summariesPerPage/max(c.summariesIn(v, epoch), 1), pullPage.Microseconds()/epoch)))
+	epochs := int(max(1, min(threshold.Of.SummariesPerPage/max(c.summariesIn(v, epoch), 1), pullPage.Microseconds()/epoch)))
 	for len(times) > 0 {
 		_, end, _ := c.epochs(times[0].From, 0, epochs-1)
 		if end >= v.now { // there are no summaries of the future

@@ -9,14 +9,12 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/hostid"
 	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/threshold"
 )
 
 // endTimeout is for how long after its end a sealed span waits for the logs that follow it, however short the
 // request's own wait is. They are usually a second or two away.
 const endTimeout = 6 * time.Second
-
-// mostToClose is how many summaries a frugal catalog reads to close a cut. With more it makes no plan, but only an overview.
-const mostToClose = 60_000
 
 // closeEnd finds the cut at a survey's end, adds the summaries of the logs that close it, and plans the window.
 // last is the verdict on its last page. Probes only prove that the cut is closed, so this reads all the summaries up to it.
@@ -27,7 +25,7 @@ func (c *Catalog) closeEnd(ctx context.Context, v *view, s *survey, last *seal.V
 		return s.end.Awaited
 	})
 	v.probes = nil
-	if c.frugal && s.end.Through != clockbounds.Never && c.summariesIn(v, s.end.Through-read) > cmp.Or(c.mostToClose, mostToClose) {
+	if c.frugal && s.end.Through != clockbounds.Never && c.summariesIn(v, s.end.Through-read) > cmp.Or(c.mostToClose, threshold.Of.MostToClose) {
 		s.onlyOverview = true
 	}
 	// A summary may hold events from a little before its promise began, and the exchange that ends a silence follows it.

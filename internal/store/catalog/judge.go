@@ -11,6 +11,7 @@ import (
 	"reprise.dev/reprise/internal/hostid"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/threshold"
 )
 
 const (
@@ -19,8 +20,6 @@ const (
 	// nearAhead is how far beyond a span every host's summaries are kept. After that, only those of the
 	// hosts that the span lacks are.
 	nearAhead = 3 * slack
-	// mostOnRecorder is how many summaries of an unusual run-up a frugal catalog reads. They take about 3 GB.
-	mostOnRecorder = 250_000
 )
 
 var errTooFarBack = errors.New("that time has too long a run-up to be judged on a recorder")
@@ -57,10 +56,10 @@ func (c *Catalog) evaluateBack(ctx context.Context, v *view, from, to, back int6
 		}
 	}
 	defer func() { c.lookAhead = nil }()
-	c.lookAhead = &lookAhead{near: to + nearAhead.Microseconds(), hosts: map[hostid.ID]int64{}, few: max(fewHosts, v.hostCount()/fewOfAll)}
+	c.lookAhead = &lookAhead{near: to + nearAhead.Microseconds(), hosts: map[hostid.ID]int64{}, few: max(threshold.Of.FewHosts, v.hostCount()/fewOfAll)}
 	var lasts []*format.Summary
 	for ahead, furthest := slack.Microseconds(), 3*(c.usualRunUp(v)+slack.Microseconds()); ; {
-		if c.frugal && back > furthest && c.summariesIn(v, min(back, from-v.began)) > mostOnRecorder {
+		if c.frugal && back > furthest && c.summariesIn(v, min(back, from-v.began)) > threshold.Of.MostOnRecorder {
 			return nil, errTooFarBack
 		}
 		evidence, err := c.evidence(ctx, v, from, to, from-back, to+ahead)

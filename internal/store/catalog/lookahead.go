@@ -18,11 +18,8 @@ import (
 // Invariant: a reader goes on for as long as some host's later summaries could change the verdict, so both find the same.
 // It keeps only what could, so that its memory does not grow with the fleet times the distance.
 
-// Hosts' later summaries are asked for by name if they are fewHosts, or one in fewOfAll. For more, the whole fleet's are listed.
-const (
-	fewHosts = 32
-	fewOfAll = 4
-)
+// Hosts' later summaries are asked for by name if they are threshold.Of.FewHosts, or one in fewOfAll. For more, the whole fleet's are listed.
+const fewOfAll = 4
 
 // A lookAhead says which of the summaries after the judged time are read.
 type lookAhead struct {

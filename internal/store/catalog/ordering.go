@@ -11,14 +11,13 @@ import (
 	"reprise.dev/reprise/internal/pairing"
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/task"
+	"reprise.dev/reprise/internal/threshold"
 	"reprise.dev/reprise/internal/window"
 )
 
 const (
 	// shortestSlice is the least time between two seams. Each slice reads about 16 s more than its own.
 	shortestSlice = time.Minute
-	// fewestDealt is the size, in events, from which a pull has workers order a window. A smaller one takes a second or two here.
-	fewestDealt = 5_000_000
 	// staggerPerEvent spaces the starts of slices, so that every worker surveys them in one order. The first are then done with their
 	// holders before the last have theirs, and a worker need not have room for all. It is a second for a minute of 2,400 processes.
 	staggerPerEvent = 4 * time.Nanosecond
@@ -32,7 +31,7 @@ func (c *Catalog) seams() window.Seams {
 
 // dealsOrder reports whether tasks order a request's window, and not this process.
 func (r Request) dealsOrder(ctx context.Context, m *window.Manifest) bool {
-	return r.Dealer != nil && (r.opened != nil || m.CountEvents(m.From, m.To) >= fewestDealt) && (r.OnWorker || r.Dealer.HasWorkers(ctx))
+	return r.Dealer != nil && (r.opened != nil || m.CountEvents(m.From, m.To) >= threshold.Of.FewestDealt) && (r.OnWorker || r.Dealer.HasWorkers(ctx))
 }
 
 func (r Request) orderer() window.Orderer {

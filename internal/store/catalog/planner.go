@@ -14,6 +14,7 @@ import (
 	"reprise.dev/reprise/internal/hostid"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/threshold"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -22,9 +23,6 @@ import (
 // Nothing is agreed between them: two that plan one epoch only repeat each other's work.
 
 const (
-	// shortestPlanned is the shortest epoch whose plans are stored. With a shorter one, planning all the time would cost the
-	// recorders more than it saves.
-	shortestPlanned = 10 * time.Second
 	// plannedEpochs is how far back a Planner fills in plans that are missing or out of date, beyond the longest that an epoch may change.
 	plannedEpochs = 60
 	// looksPerEpoch is how often a recorder looks, while its own epoch waits for some host's summaries.
@@ -64,7 +62,7 @@ func (t try) after(now int64, first try, limits ...int64) try {
 // Run plans until ctx ends.
 func (p *Planner) Run(ctx context.Context) {
 	settings, planners := p.Settings, judgesOf(p.Fleet).ofThePast()
-	if p.place, p.recorders = planners.place(p.Name), len(planners); p.place < 0 || settings.CheckpointEvery < shortestPlanned {
+	if p.place, p.recorders = planners.place(p.Name), len(planners); p.place < 0 || settings.CheckpointEvery < threshold.Of.ShortestPlanned {
 		return
 	}
 	c, stop, err := openForGood(ctx, p.Fleet, settings)

@@ -11,6 +11,7 @@ import (
 	"reprise.dev/reprise/internal/hostid"
 	"reprise.dev/reprise/internal/pairing"
 	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/threshold"
 )
 
 // Time is sealed without the hosts that were off the roster then, and a stored seal stands for the statements of the inventories.
@@ -31,7 +32,7 @@ func (c *Catalog) readOn(ctx context.Context, v *view, followers map[hostid.ID]f
 		if len(followers) == 0 {
 			return nil
 		}
-		named := &lookAhead{hosts: map[hostid.ID]int64{}, few: max(fewHosts, v.hostCount()/fewOfAll)}
+		named := &lookAhead{hosts: map[hostid.ID]int64{}, few: max(threshold.Of.FewHosts, v.hostCount()/fewOfAll)}
 		for host := range followers {
 			named.hosts[host] = v.stored(host)
 		}

@@ -17,6 +17,7 @@ import (
 	"reprise.dev/reprise/internal/parallel"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/threshold"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -147,7 +148,9 @@ func (c *Catalog) storedPlan(ctx context.Context, v *view, from, to int64) *wind
 	return m
 }
 
-func (c *Catalog) storesPlans() bool { return c.settings.CheckpointEvery >= shortestPlanned }
+func (c *Catalog) storesPlans() bool {
+	return c.settings.CheckpointEvery >= threshold.Of.ShortestPlanned
+}
 
 // planOrListAhead readies a view for planning one epoch: it fetches its stored plan, or else lists the summaries that are needed.
 func (c *Catalog) planOrListAhead(ctx context.Context, v *view, epoch, needed seal.Stretch) {

@@ -24,6 +24,7 @@ import (
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/recorder"
 	"reprise.dev/reprise/internal/store/recorder/recordertest"
+	"reprise.dev/reprise/internal/threshold"
 )
 
 // A strained is a large fleet of idle hosts, in which each listing of summaries is slow. They have run for five minutes, but for h0, which is a minute late.
@@ -164,8 +165,8 @@ func TestStatusAndWindowsOfALargeFleetJudgeNothing(t *testing.T) {
 func TestWindowsOfALargeFleetJudgesWhatTheRecordersHaveLeft(t *testing.T) {
 	recordertest.InVirtualTime(t, func(t *testing.T) {
 		s := newStrained(t, false)
-		s.Config.CheckpointEvery = shortestPlanned
-		c, left := s.open(t), s.manifest.Stored["h0"]-(judgesPerEpoch+1)*shortestPlanned.Microseconds()
+		s.Config.CheckpointEvery = threshold.Of.ShortestPlanned
+		c, left := s.open(t), s.manifest.Stored["h0"]-(judgesPerEpoch+1)*threshold.Of.ShortestPlanned.Microseconds()
 		spans := must.Get(c.PromptSpans(t.Context(), time.Hour))
 		if len(spans) != 2 || spans[0].State != seal.Sealed || spans[0].To != left || spans[1].State != seal.Open {
 			t.Errorf("the recorders have left the time up to %d, and the spans are %+v", left, spans)

@@ -12,6 +12,7 @@ import (
 	"reprise.dev/reprise/internal/hostid"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/threshold"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -110,10 +111,10 @@ func (c *Catalog) survey(ctx context.Context, v *view, r Request, from, to int64
 			continue
 		}
 		// The digest takes the place of the last page's summaries in memory, some hosts at a time.
-		if verdict = verdict.Ending(); len(c.parsed) > summariesPerPage {
+		if verdict = verdict.Ending(); int64(len(c.parsed)) > threshold.Of.SummariesPerPage {
 			c.parsed, c.elsewhere, c.listed = map[client.ID]*format.Summary{}, nil, seal.Stretch{}
 		}
-		for some := range slices.Chunk(summaries, fewSummaries) {
+		for some := range slices.Chunk(summaries, int(threshold.Of.FewSummaries)) {
 			s.digest.Add(some)
 			clear(some)
 		}

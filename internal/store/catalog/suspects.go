@@ -11,6 +11,7 @@ import (
 	"reprise.dev/reprise/internal/hostid"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/caches"
+	"reprise.dev/reprise/internal/threshold"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -55,9 +56,6 @@ type skipped struct {
 
 // NotSearched begins the cause of a gap that a history has skipped.
 const NotSearched = "no message of the story names it, and its host could not search it: "
-
-// mostReplayed is how many events a window may have for it to be replayed because its hosts could not scan. That is about an hour of CPU.
-const mostReplayed = 100e6
 
 // addSuspects adds those of the latest scan. It names the hosts that did not scan all of their exact segments.
 func (w *Widening) addSuspects(m *window.Manifest, planned map[format.ProcessID]*window.Process, holds func(*window.Segment) bool) []string {
@@ -107,7 +105,7 @@ func (w *Widening) addSuspects(m *window.Manifest, planned map[format.ProcessID]
 	const smallShare = 4 // of SpareEvents, which a step may cost with no more reason than that it is cheap
 	spare := w.SpareEvents / smallShare
 	events, mostUnscanned := m.CountEvents(m.From, m.To), 2*len(unscanned) > len(m.Processes)
-	isHopeless := mostUnscanned && events > mostReplayed
+	isHopeless := mostUnscanned && events > threshold.Of.MostReplayed
 	mustSearch := all.all || w.Thorough || !isHopeless && (len(hits) == 0 && all.steps == 0 || mostUnscanned)
 	maySkip := !mustSearch && events > spare
 	all.skipped, all.steps = nil, all.steps+1

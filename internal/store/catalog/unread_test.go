@@ -21,6 +21,7 @@ import (
 	"reprise.dev/reprise/internal/store/recorder/recordertest"
 	"reprise.dev/reprise/internal/store/retention"
 	"reprise.dev/reprise/internal/store/roster"
+	"reprise.dev/reprise/internal/threshold"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -302,7 +303,7 @@ func TestRecordersSealNoTimeWithoutTheArchivesHosts(t *testing.T) {
 	defer planning.Wait()
 	defer stop()
 	settings := s.recorders.Config.Recording
-	settings.CheckpointEvery = shortestPlanned
+	settings.CheckpointEvery = threshold.Of.ShortestPlanned
 	planning.Go(func() {
 		(&Planner{Fleet: s.recorders.Dial(config.RoleRecorder), Settings: settings, Name: "us-1", Log: slog.New(slog.DiscardHandler)}).Run(ctx)
 	})

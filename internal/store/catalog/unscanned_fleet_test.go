@@ -8,12 +8,13 @@ import (
 	"reprise.dev/reprise/internal/hostid"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/store/caches"
+	"reprise.dev/reprise/internal/threshold"
 	"reprise.dev/reprise/internal/window"
 	"reprise.dev/reprise/internal/window/windowtest"
 )
 
 func TestAHugeFleetIsNamedAndNotReplayedIfNoHostAnswers(t *testing.T) {
-	for events, wantSkipped := range map[uint64]int{mostReplayed / 10: 0, mostReplayed: 4} {
+	for events, wantSkipped := range map[uint64]int{threshold.Of.MostReplayed / 10: 0, threshold.Of.MostReplayed: 4} {
 		b := windowtest.New(t)
 		for i := range 4 {
 			p := b.Start(fmt.Sprint("p", i), 1)

@@ -9,10 +9,8 @@ import (
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/retention"
 	"reprise.dev/reprise/internal/store/roster"
+	"reprise.dev/reprise/internal/threshold"
 )
-
-// largeRoster is the encoded size from which a roster forgets hosts: some hundreds of them.
-const largeRoster = 256 << 10
 
 // forgetHosts has a large roster drop the hosts that no kept window needs, given the horizon
 // of retention. An archive keeps every window, so where there has been one, only what its marks hold is dropped.
@@ -25,7 +23,7 @@ func (r *recorder) forgetHosts(ctx context.Context, kept retention.Kept, publish
 		_, err := r.awaitChange(ctx, func(ro roster.Roster) roster.Roster { return ro })
 		return err
 	}
-	if len(known.Encode()) < largeRoster || forget(known, r.needless(kept.Horizon, kept.Pins, published)).Height() == known.Height() {
+	if len(known.Encode()) < threshold.Of.LargeRoster || forget(known, r.needless(kept.Horizon, kept.Pins, published)).Height() == known.Height() {
 		return nil
 	}
 	copied, err := r.copiedByEveryGroup(ctx)

@@ -24,6 +24,7 @@ import (
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/store/roster"
+	"reprise.dev/reprise/internal/threshold"
 )
 
 // Connect returns a client of the operator's etcd. That must accept the recorders' certificate,
@@ -146,7 +147,7 @@ func (s *Store) encodeChanges(r, onQuorum roster.Roster) []byte {
 // flipped bit that invented a host, or closed it for a century, could never be taken back.
 func encode(r roster.Roster) []byte {
 	text := r.Encode()
-	if len(text) > largestPlain {
+	if len(text) > threshold.Of.LargestPlain {
 		var packed bytes.Buffer
 		w := gzip.NewWriter(&packed) // it has a checksum of its own
 		_, _ = w.Write(text)         // a buffer takes everything
@@ -155,9 +156,6 @@ func encode(r roster.Roster) []byte {
 	}
 	return fmt.Appendf(nil, "%08x %s", crc32.ChecksumIEEE(text), text)
 }
-
-// largestPlain is just under the 1.5 MiB that etcd takes in one request. A larger value is compressed.
-const largestPlain = 1500 << 10
 
 // decode takes a damaged value for an empty one, which the stored copies then mend.
 func decode(value []byte) roster.Roster {

@@ -1,0 +1,35 @@
+//go:build !tiny
+
+package threshold
+
+import "time"
+
+// Of is this build's sizes. Nothing changes them.
+var Of = Sizes{
+	ShortestPlanned:  10 * time.Second,
+	FewSummaries:     5000,
+	SummariesPerPage: 30_000,
+	MostToClose:      60_000,
+	MostOnRecorder:   250_000,
+	FewHosts:         32,
+
+	LargeWindow:     50_000,
+	FewestDealt:     5_000_000,
+	LeastChecked:    4 << 20,
+	MostPartsOfStub: 10_000,
+
+	SpareEvents:  5_000_000,
+	FewUnscanned: 500_000,
+	MostReplayed: 100_000_000,
+	MostPlanned:  500_000_000,
+	MostTraced:   500,
+	MostPairs:    100_000,
+
+	FewestSpared: 16,
+	ManyEvents:   500_000,
+	ManyRequests: 12,
+
+	SmallCluster: 8,
+	LargeRoster:  256 << 10,
+	LargestPlain: 1500 << 10,
+}
