@@ -43,7 +43,7 @@ func runCommand(ctx context.Context, env *task.Env, line commandLine) ([]byte, e
 		if a.given, err = env.Window(ctx, line.Window); err != nil || !line.Narrow {
 			return err
 		}
-		plan, err := a.pulledPlan(ctx, a.given, false)
+		plan, err := a.pulledPlan(ctx, a.given)
 		if err != nil {
 			return err
 		}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"reprise.dev/reprise/internal/store/catalog"
-	"reprise.dev/reprise/internal/task"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -31,13 +30,9 @@ func (a *app) ordered(ctx context.Context, w *window.Window) (*window.Window, er
 	return a.fill(ctx, w, w, "ordered", window.Choice{PlanOnly: true})
 }
 
-// pulledPlan returns the pulled window's manifest, with chunks as the store names them. With endsOnly, that may be only Bounded.
-func (a *app) pulledPlan(ctx context.Context, opened *window.Window, endsOnly bool) (*window.Manifest, error) {
-	name, choice := "ordered", window.Choice{PlanOnly: true}
-	if _, err := opened.Extended(name); err != nil && endsOnly && opened.IsLong() {
-		name, choice.EndsOnly = "bounded", true
-	}
-	w, err := a.fill(ctx, opened, nil, name, choice)
+// pulledPlan returns the pulled window's manifest, with chunks as the store names them.
+func (a *app) pulledPlan(ctx context.Context, opened *window.Window) (*window.Manifest, error) {
+	w, err := a.fill(ctx, opened, nil, "ordered", window.Choice{PlanOnly: true})
 	if err != nil {
 		return nil, err
 	}
@@ -64,17 +59,6 @@ func (a *app) fill(ctx context.Context, opened, otherwise *window.Window, name s
 		r := a.telling(catalog.Request{Dir: dir, Choice: choice, OnWorker: a.env != nil})
 		if r.Dealer, err = a.fleetwide(opened); err != nil {
 			return err
-		}
-		if r.OnWorker && choice.PlanOnly { // a check and a replay order it differently, and read its summaries once
-			r.Plans = func(plan func() (*window.Manifest, error)) (*window.Manifest, error) {
-				return task.Keep(ctx, a.env, "plan "+opened.Hash.String(), func(string) (*window.Manifest, int64, error) {
-					m, err := plan()
-					if err != nil {
-						return nil, 0, err
-					}
-					return m, m.MemoryUsed(), nil
-				})
-			}
 		}
 		return refused(c.PullOpened(ctx, opened.Manifest, r))
 	})

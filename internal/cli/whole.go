@@ -87,7 +87,7 @@ func (a *app) checkInTasks(ctx context.Context, opened *window.Window, progress 
 	if dealer == nil {
 		return nil, err
 	}
-	plan, err := a.pulledPlan(ctx, opened, false)
+	plan, err := a.pulledPlan(ctx, opened)
 	if err != nil {
 		return nil, err
 	}
@@ -175,24 +175,12 @@ func (a *app) replayInTasks(ctx context.Context, opened *window.Window, o replay
 			return a.replayAsRecorded(ctx, dealer, c, opened, o)
 		}
 	}
-	// A replay needs only the window's two ends ordered. But a divergence is chosen and shown by its corrected stamp.
-	plan, err := a.pulledPlan(ctx, opened, true)
+	plan, err := a.pulledPlan(ctx, opened)
 	if err != nil {
 		return nil, err
 	}
 	a.label(plan)
-	verdict, err := replay.Deal(ctx, dealer, plan, o)
-	if err != nil || verdict.Diverged == nil || !plan.Bounded {
-		return verdict, err
-	}
-	var second *replay.Verdict
-	if plan, err = a.pulledPlan(ctx, opened, false); err == nil {
-		second, err = replay.Deal(ctx, dealer, plan, o)
-	}
-	if err != nil && (ctx.Err() != nil || o.Logs != "") { // the output may have been begun afresh
-		return nil, errors.Join(verdict.Diverged, err)
-	}
-	return verdict.Refined(second), nil
+	return replay.Deal(ctx, dealer, plan, o)
 }
 
 // replayAsRecorded replays a large window without ordering it. Its plan is joined from its epochs', so no machine reads all its summaries.

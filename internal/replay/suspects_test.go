@@ -51,7 +51,7 @@ func TestADivergenceIsReportedThoughItsRepeatHasNoFrames(t *testing.T) {
 	}
 }
 
-func TestNeitherAMergeNorASecondReplayDropsADivergence(t *testing.T) {
+func TestAMergeDropsNoDivergence(t *testing.T) {
 	at := func(seq uint64) *Divergence { return &Divergence{Event: format.EventID{Seq: seq}} }
 	exact := func(part int, u ...Unrepeated) *Verdict {
 		return &Verdict{Version: verdictVersion, Part: window.Share{Index: part, Of: 2}, Exact: &Report{Dealt: &Dealt{Unrepeated: u}}}
@@ -60,13 +60,6 @@ func TestNeitherAMergeNorASecondReplayDropsADivergence(t *testing.T) {
 	merged, err := Merge([]*Verdict{exact(1, one), exact(2, two)})
 	if err != nil || merged.Dealt == nil || !slices.Equal(merged.Dealt.Unrepeated, []Unrepeated{one, two}) {
 		t.Errorf("the merge is %+v, %v", merged, err)
-	}
-
-	first := &Verdict{Diverged: at(7), AlsoUnrepeated: []Unrepeated{one}}
-	for want, second := range map[uint64]*Verdict{7: exact(1, one, two), 6: {Diverged: at(6), AlsoUnrepeated: []Unrepeated{two}}} {
-		if v := first.Refined(second); v.Exact != nil || v.Diverged.Event.Seq != want || !slices.Equal(v.Unrepeated(), []Unrepeated{one, two}) {
-			t.Errorf("after %+v, the verdict is %+v", second, v)
-		}
 	}
 }
 

@@ -41,18 +41,6 @@ func (v *Verdict) Unrepeated() []Unrepeated {
 	return v.AlsoUnrepeated
 }
 
-// Refined returns the verdict on a window that has diverged, given that of a second replay with corrected stamps, or nil if that failed.
-// The second may choose another divergence, and cannot make the window exact.
-func (v *Verdict) Refined(second *Verdict) *Verdict {
-	if second == nil {
-		return v
-	}
-	refined := *v
-	refined.Diverged = cmp.Or(second.Diverged, v.Diverged)
-	refined.AlsoUnrepeated = addUnrepeated(slices.Clone(v.AlsoUnrepeated), second.Unrepeated()...)
-	return &refined
-}
-
 // Result returns a verdict as Run does.
 func (v *Verdict) Result() (*Report, error) {
 	if v.Diverged != nil {

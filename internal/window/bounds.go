@@ -59,17 +59,6 @@ func (m *Manifest) ShallowClone() *Manifest {
 	return &c
 }
 
-// MemoryUsed estimates the bytes that a planned manifest takes.
-func (m *Manifest) MemoryUsed() (bytes int64) {
-	const perPart, perSender = 304, 40
-	for _, s := range m.segmentsWithOthers() {
-		for i := range s.Logs {
-			bytes += perPart + perSender*int64(len(s.Logs[i].Heard))
-		}
-	}
-	return bytes
-}
-
 func (m *Manifest) useEarlier() {
 	m.Processes, m.Holes, m.TagBytes, m.TaggedWrites = m.earlier.Processes, m.earlier.Holes, m.earlier.TagBytes, m.earlier.TaggedWrites
 	m.Missing, m.Clocks, m.start, m.earlier = m.earlier.Missing, m.earlier.Clocks, m.earlier.start, nil

@@ -19,7 +19,7 @@ import (
 
 // Then returns the plan of m's time and of a later plan's, which begins as m ends. It returns nil if they do not fit. It changes both.
 func (m *Manifest) Then(later *Manifest) *Manifest {
-	if m.To != later.From || m.Ordered || later.Ordered || m.Bounded || later.Bounded || len(m.Only)+len(later.Only) > 0 {
+	if m.To != later.From || m.Ordered || later.Ordered || len(m.Only)+len(later.Only) > 0 {
 		return nil
 	}
 	j := &Manifest{

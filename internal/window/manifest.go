@@ -65,9 +65,6 @@ type Manifest struct {
 	// Ordered says that the stamps have been corrected for the causes that no tag carried.
 	Ordered bool `json:"ordered,omitempty"`
 
-	// Bounded says that only those that cross the window's ends have. Its plan then serves to replay, and to ask nothing else.
-	Bounded bool `json:"bounded,omitempty"`
-
 	// PairedAll says that a lazy window has the tables of a whole one, of which PairsAll held.
 	PairedAll bool `json:"paired_all,omitempty"`
 

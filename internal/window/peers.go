@@ -10,7 +10,7 @@ import (
 // PairsAll reports whether the window's tables name every untagged connection and datagram whose other end may be recorded,
 // but for those of the run-up. Only Peers tells of the rest.
 func (m *Manifest) PairsAll() bool {
-	return m.PairedAll || !m.Partial() && !m.ordersOnlyEnds() && !m.Bounded
+	return m.PairedAll || !m.Partial() && !m.InPart()
 }
 
 // PeerName returns the operator's name for an outside peer at a time, or "".

@@ -264,7 +264,7 @@ func (p *pairer) find(ctx context.Context, m *Manifest) (findings, error) {
 	if len(all) == 1 {
 		return p.findAmong(ctx, m, m.isOrdered)
 	}
-	if m.ordersOnlyEnds() {
+	if m.InPart() {
 		ends := []slice{all[0], all[len(all)-1]}
 		return p.each(ctx, len(ends), func(i int) *OrderTask {
 			t := m.sliceTask(ends[i])

@@ -6,7 +6,7 @@ These are the thresholds and rare cases behind [workers.md](../../docs/workers.m
 
 | Command | Runs as |
 |---|---|
-| `replay` | A task for each host and epoch, in that host's cluster, fed from [its payload cache](../../docs/cache.md). Those of a long window begin at once, while its two ends are ordered and cut. |
+| `replay` | A task for each host and epoch, in that host's cluster, fed from [its payload cache](../../docs/cache.md). Those of a long window begin at once, while it is ordered and cut. |
 | `check` | A task for each host and epoch, which reads its logs, and one for each epoch, which matches the ends of its messages. They wait until the whole window is ordered. |
 | Ordering, for those two and for `pull` | A task for each minute. It has each host's logs read in their own cluster, and gets about a tenth as many bytes, with no payloads. |
 | `history -o` | A task for each of the story's processes, in its own cluster. A worker of the config's first cluster leads: it gets their logs, and one memory image from each of the first 40. The command's folder gets a [stub](../../docs/searching.md#lazy-windows) that leads later commands there. It waits only 2 s for a worker, and so does not start one. |

@@ -257,11 +257,11 @@ func TestSlicesGiveTheOrderOfTheWhole(t *testing.T) {
 				for name, c := range map[string]window.Choice{"here": {Seams: seams}, "on workers": {Seams: seams, Orderer: workers.order}} {
 					wantTold(t, name, tell(write(c)), want)
 				}
-				if i == 1 && workers.recalled < 2+3 { // two for the first window's bounded plan
+				if i == 1 && workers.recalled < 2+3 { // two for the first window's plan alone
 					t.Errorf("only %d slices were recalled", workers.recalled)
 				}
-				if bounded := must.Get(write(window.Choice{Seams: seams, Orderer: workers.order, Cutter: windowtest.Cutter(r.all.Chunk), PlanOnly: true, EndsOnly: true}).WholePlan()); !bounded.Bounded || bounded.Outline() != whole.Outline() {
-					t.Error("a bounded plan has other events")
+				if plan := must.Get(write(window.Choice{Seams: seams, Orderer: workers.order, Cutter: windowtest.Cutter(r.all.Chunk), PlanOnly: true}).WholePlan()); !plan.Ordered || plan.Outline() != whole.Outline() {
+					t.Error("the plan alone has other events")
 				}
 			}
 		})
@@ -306,9 +306,9 @@ func TestSlicesWithNoLogAreOrdered(t *testing.T) {
 		for name, c := range map[string]window.Choice{"here": {Seams: seams}, "on workers": {Seams: seams, Orderer: workers.order}} {
 			wantTold(t, name, tell(write(c)), tell(whole))
 		}
-		planned := write(window.Choice{Seams: seams, Orderer: workers.order, Cutter: windowtest.Cutter(r.all.Chunk), PlanOnly: true, EndsOnly: true})
+		planned := write(window.Choice{Seams: seams, Orderer: workers.order, Cutter: windowtest.Cutter(r.all.Chunk), PlanOnly: true})
 		if len(whole.Processes) > 0 && must.Get(planned.WholePlan()).Outline() != whole.Outline() {
-			t.Error("a bounded plan has other events")
+			t.Error("the plan alone has other events")
 		}
 	}
 }
