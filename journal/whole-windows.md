@@ -136,7 +136,7 @@ The rehearsal had 300 processes for 4 minutes with two lost hosts, 125 million e
 | The client's CPU | 11.8 and 4.5 | Most likely the keys that it lent. That is 700 s at full size (E), which needs two cores. |
 
 - **One cluster had 42% of the work and a third of the workers.** Its workers ended at 77 s, and another's at 51. At full size that makes 530 s of 420 (E).
-  `replay --any-cluster` lets idle workers help. It is off, since payloads then leave their region, and has been run only in virtual time.
+  `replay --any-cluster` let idle workers help. It was off, since payloads then leave their region, was run only in virtual time, and has been deleted.
 - **Busy workers were taken for silent** in both histories. The cause is not known. Any bytes on a link now count as an answer, since news can wait behind large results, and a worker with a task for every core has 8 s.
 
 ## Wrong guesses

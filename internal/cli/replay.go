@@ -53,9 +53,8 @@ give the files to "reprise merge". A machine needs only what "reprise pull --par
 	cmd.Flags().Var(&options.Part, "part", "replay only the epochs of part `I/N`")
 	cmd.Flags().StringVar(&verdictFile, "verdict", "", "write the verdict to `FILE`, for \"reprise merge\"")
 	cmd.Flags().StringVar(&options.Logs, "logs", "", "write the regenerated output to `DIR`/NAME.out and NAME.err")
-	// In a fleet with 42% of its work in one of three clusters, this would save a fifth of the wait. It is off because memories and payloads
-	// then leave their region. Turn it on where they may, if the clusters' workers do not match their work. See journal/whole-windows.md.
-	cmd.Flags().BoolVar(&options.AnyCluster, "any-cluster", false, "let idle workers take other clusters' tasks, and so their payloads")
+	cmd.Flags().Bool("any-cluster", false, "ignored: a task stays in the cluster that has its data")
+	cobra.CheckErr(cmd.Flags().MarkHidden("any-cluster"))
 	cmd.Flags().IntVar(&options.Epochs, "epochs-at-once", 0, "replay at most `N` epochs at once (default: one of a large fleet, several of a small one)")
 	return cmd
 }

@@ -95,14 +95,13 @@ func (a *app) checkInTasks(ctx context.Context, opened *window.Window, progress 
 }
 
 type replayArgs struct {
-	Window     task.WindowRef
-	Part       window.Share
-	Logs       bool // they are the task's output
-	AnyCluster bool
+	Window task.WindowRef
+	Part   window.Share
+	Logs   bool // they are the task's output
 }
 
 var leadReplay = task.Define("replay.lead", func(ctx context.Context, env *task.Env, args replayArgs) ([]byte, error) {
-	a, o := &app{stdout: io.Discard, stderr: env.Notes, env: env}, replay.Options{Part: args.Part, AnyCluster: args.AnyCluster}
+	a, o := &app{stdout: io.Discard, stderr: env.Notes, env: env}, replay.Options{Part: args.Part}
 	opened, err := env.Window(ctx, args.Window)
 	if err == nil && args.Logs {
 		o.SendLogs = env.Output
@@ -125,7 +124,7 @@ func (a *app) judgeOpened(ctx context.Context, opened *window.Window, o replay.O
 		return nil, err
 	}
 	t := task.Task[replayArgs]{
-		Args: replayArgs{dealer.ShareWindow(opened), o.Part, o.Logs != "", o.AnyCluster}, Affinity: affinityOf(opened), Leads: true, NotHere: noRoomToPlan(opened), Spool: o.Logs,
+		Args: replayArgs{dealer.ShareWindow(opened), o.Part, o.Logs != ""}, Affinity: affinityOf(opened), Leads: true, NotHere: noRoomToPlan(opened), Spool: o.Logs,
 	}
 	var receiving errgroup.Group
 	sent, output := io.Pipe()
@@ -154,9 +153,6 @@ func (a *app) replayInTasks(ctx context.Context, opened *window.Window, o replay
 	dealer, err := a.workersOf(ctx, opened)
 	if dealer == nil {
 		return nil, errors.Join(err, ctx.Err())
-	}
-	if o.AnyCluster {
-		dealer.Roam()
 	}
 	isWhole := o.Part.Of == 0 && len(opened.Only) == 0
 	o.Verified, o.AsRecorded = new(replay.Tally), isWhole && isLarge(opened)

@@ -104,7 +104,6 @@ type Dealer struct {
 	job     Job // for the tasks that run here
 
 	shared *sync.Map // []byte by format.Hash, and *window.Window by WindowRef
-	roams  atomic.Bool
 	said   sync.Map
 	// failedLeaders has the names of the workers that have failed to lead. They lead no more for this dealer, since each such failure may take minutes.
 	failedLeaders sync.Map
@@ -196,9 +195,6 @@ func (d *Dealer) Cores() int {
 	}
 	return cores + connecting*cores/ready
 }
-
-// Roam lets a cluster's idle workers take the tasks that are only Near a worker of another.
-func (d *Dealer) Roam() { d.roams.Store(true) }
 
 // Share makes some bytes available to tasks by their hash. Each worker that asks for them is sent them.
 func (d *Dealer) Share(b []byte) format.Hash {

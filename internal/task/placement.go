@@ -187,39 +187,6 @@ func (r *run) deal(ctx context.Context, view View) {
 			delete(r.piles, cluster)
 		}
 	}
-	if r.dealer.roams.Load() {
-		r.roam(ctx, view)
-	}
-}
-
-// roam gives the workers whose own cluster has no waiting task some of another's, for as long as that has more than its own will soon start.
-func (r *run) roam(ctx context.Context, view View) {
-	cores := map[string]int{}
-	var idle []Status
-	for _, s := range view.Workers {
-		if s.State != Ready {
-			continue
-		}
-		if cores[s.Cluster] += s.Cores; len(r.piles[s.Cluster])+len(r.queues[s.Cluster]) == 0 {
-			idle = append(idle, s)
-		}
-	}
-	for cluster, piles := range r.piles {
-		spare := countPiled(piles) - cores[cluster]/2
-		for i := 0; i < len(piles) && spare > 0; {
-			p := piles[i]
-			if len(p.items) == 0 || p.items[0].affinity != "" {
-				i++
-			} else if r.place(ctx, view, p.items[0], idle, depth) {
-				p.items, spare = p.items[1:], spare-1
-			} else {
-				break
-			}
-		}
-		if r.piles[cluster] = slices.DeleteFunc(piles, func(p *pile) bool { return len(p.items) == 0 }); len(r.piles[cluster]) == 0 {
-			delete(r.piles, cluster)
-		}
-	}
 }
 
 func (r *run) place(ctx context.Context, view View, it *item, candidates []Status, perCore int) bool {

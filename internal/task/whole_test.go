@@ -153,23 +153,18 @@ func TestAChunkIsKeptForItsOwnerWhileItIsSoundAndThereIsRoom(t *testing.T) {
 	}
 }
 
-func TestTasksLeaveTheirClusterOnlyIfTheyMayRoam(t *testing.T) {
-	for roams, want := range map[bool]time.Duration{false: 50 * time.Second, true: 25 * time.Second} {
-		synctest.Test(t, func(t *testing.T) {
-			var tasks []Task[sleeping]
-			for i := range 100 {
-				tasks = append(tasks, Task[sleeping]{Args: sleeping{For: time.Second}, Cluster: "us", Near: fmt.Sprint(i % 10), Priority: Background})
-			}
-			d, began := newPool(t, "us-1", "eu-1").dealer(t), time.Now()
-			if roams {
-				d.Roam()
-			}
-			must.Do(t, square.Run(t.Context(), d, tasks, Hooks[int]{}))
-			if took := time.Since(began); took < want || took > want+2*time.Second {
-				t.Errorf("if they may roam (%v), they take %v", roams, took)
-			}
-		})
-	}
+func TestTasksStayInTheirClusterThoughAnothersWorkerIsIdle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var tasks []Task[sleeping]
+		for i := range 100 {
+			tasks = append(tasks, Task[sleeping]{Args: sleeping{For: time.Second}, Cluster: "us", Near: fmt.Sprint(i % 10), Priority: Background})
+		}
+		d, began := newPool(t, "us-1", "eu-1").dealer(t), time.Now()
+		must.Do(t, square.Run(t.Context(), d, tasks, Hooks[int]{}))
+		if took, want := time.Since(began), 50*time.Second; took < want || took > want+2*time.Second {
+			t.Errorf("they take %v", took)
+		}
+	})
 }
 
 func TestTasksAreDealtWhileTheirListIsStillBeingMade(t *testing.T) {
