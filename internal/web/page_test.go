@@ -120,6 +120,17 @@ func TestAHistoryShowsTheServersCaveats(t *testing.T) {
 	}
 }
 
+func TestNoCauseInAPartialWindowSaysThatItIsPartial(t *testing.T) {
+	s := stage(t)
+	s.show(url.Values{"view": {"explain"}, "symptom": {"DOUBLE BOOKING"}}, map[string]any{
+		"outline": outline{From: s.window.From, To: s.window.To, Absent: []string{"eu-2"}},
+		"explain": map[string]any{"causes": []any{}, "conclusion": "No delay cured it."},
+	})
+	if said := s.See("main", "No cause of"); !strings.Contains(said, "A partial window.It lacks whatever ran on eu-2") {
+		t.Errorf("the page says %q", said)
+	}
+}
+
 func TestAMistypedEventIsNamedAsSuch(t *testing.T) {
 	s := stage(t)
 	s.show(url.Values{"q": {s.alarm.ID.String() + "99"}}, map[string]any{"history": s.history()})

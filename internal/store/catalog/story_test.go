@@ -141,6 +141,16 @@ func testASearchSuspectsItsHitsAndWhatWasNotScanned(t *testing.T) {
 	}
 }
 
+func TestASearchFromBeforeTheRecordingBeginsWhereThatDoes(t *testing.T) {
+	recordertest.InVirtualTime(t, func(t *testing.T) {
+		p := newPast(t)
+		got := p.search(t, &Widening{Around: p.at(-2), SpareEvents: 1e6}, p.accounting(&fakeCaches{covered: caches.Ranges{{Last: 1 << 40}}}))
+		if first := got.plans[0]; first.From > p.at(0.1) || first.To <= p.at(0) {
+			t.Errorf("the recording begins at %d, and the search with %v", p.at(0), first)
+		}
+	})
+}
+
 func TestAnEncodedTextIsNotPassedOverForAPlainOneFurtherAway(t *testing.T) {
 	recordertest.InVirtualTime(t, testAnEncodedTextIsNotPassedOverForAPlainOneFurtherAway)
 }

@@ -35,6 +35,7 @@ type Widening struct {
 
 	planned  *planned                    // the latest
 	limit    seal.Stretch                // the kept time that is Within
+	around   int64                       // the recorded time that is nearest to Around, if any is Within
 	centre   int64                       // the time of the hit that is nearest to Around, or 0 if there was none
 	stretch  seal.Stretch                // of the latest Scanned
 	names    map[format.ProcessID]string // of the latest plan's processes
@@ -68,7 +69,7 @@ func (w *Widening) doing(step string) {
 }
 
 // middle returns the time that the Widening's windows grow from.
-func (w *Widening) middle() int64 { return cmp.Or(w.centre, min(w.Around, w.now)) }
+func (w *Widening) middle() int64 { return cmp.Or(w.centre, w.around, min(w.Around, w.now)) }
 
 // present returns the latest time to plan. The last few seconds would have to be waited for, and are left out if the story ended well before.
 func (w *Widening) present() int64 {

@@ -34,6 +34,7 @@ type Answer struct {
 	// Lines begins with a Summary. Every Caveat comes before what it is about.
 	Lines  []Line `json:"lines"`
 	Masked bool   `json:"masked,omitempty"`
+	Closed bool   `json:"closed,omitempty"` // of an investigation, whose windows are then gone
 	// Results is what the command printed under --json, if that was asked for.
 	Results []json.RawMessage `json:"results,omitempty"`
 	Caller  *Caller           `json:"caller,omitempty"`

@@ -401,7 +401,7 @@ func (c *call) showInvestigation(id string) (*answer.Answer, error) {
 		lines = append(lines, answer.Say(answer.Caveat, "The times shown are the fleet's, which are the wall clock's plus %v. Give times by the wall clock.", in.Offset))
 	}
 	trail := c.trail(func(st step) bool { return st.Investigation == id }, c.notes.where(func(n note) bool { return n.Investigation == id }))
-	return &answer.Answer{ID: id, Investigation: id, Address: c.address(id, ""), Lines: slices.Concat(lines, c.damage(), trail)}, nil
+	return &answer.Answer{ID: id, Investigation: id, Address: c.address(id, ""), Closed: in.ClosedBy != "", Lines: slices.Concat(lines, c.damage(), trail)}, nil
 }
 
 // trail lists some steps and notes, in the order that they were made.
@@ -415,7 +415,7 @@ func (c *call) trail(wanted func(step) bool, notes []note) []answer.Line {
 		entry := []answer.Line{{Kind: answer.Step, Time: st.At, ID: st.ID, Text: fmt.Sprintf("%s, by %s.", st.Operation, st.By)}}
 		if c.by.Rights.Has(st.needs()) {
 			entry[0].Text += " " + st.Summary
-			for _, l := range c.context(st) {
+			for _, l := range c.context(st, false) {
 				l.Depth = 1
 				entry = append(entry, l)
 			}

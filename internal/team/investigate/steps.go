@@ -354,7 +354,7 @@ func (c *call) showStep(ctx context.Context, id string) (*answer.Answer, error) 
 			return nil, err
 		}
 	}
-	a.Code, a.Lines = o.Code, slices.Concat(o.Lines[:1], c.context(st), o.Lines[1:])
+	a.Code, a.Lines = o.Code, slices.Concat(o.Lines[:1], c.context(st, true), o.Lines[1:])
 	if c.Results {
 		a.Results = o.Results
 	}
@@ -382,12 +382,12 @@ func (st step) needs() access.Rights {
 	return access.All // a later release wrote it
 }
 
-// context says what a step asked, and of what.
-func (s *Service) context(st step) (lines []answer.Line) {
+// context says what a step asked, and of what. It is shown with the step's answer, or with only its summary.
+func (s *Service) context(st step, withAnswer bool) (lines []answer.Line) {
 	if st.Derived {
 		lines = append(lines, answer.Say(answer.Caveat, "This is of a rerun, and not of what happened. It rests on all that the rerun assumed."))
 	}
-	if st.Lacking && st.Operation != "history" {
+	if st.Lacking && !(withAnswer && st.Operation == "history") {
 		lines = append(lines, answer.Say(answer.Caveat, "The window has gaps, which its history lists."))
 	}
 	if st.Asked != "" {

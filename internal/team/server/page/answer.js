@@ -9,17 +9,22 @@ import {ask, current, form, go, input} from './api.js';
 import {caveat, data, failure, row} from './lines.js';
 
 const maxRows = 5000;
+const retryAfter = 1000; // ms
 
-// showAnswer fills a stage, and keeps doing so until the answer has come. Changed is called when that happens.
-export async function showAnswer(stage, id, {signal, caller, changed}) {
-  try {
-    for (let wait = '0s'; ; wait = '2s') {
-      const a = await ask('show', {id}, {wait, signal});
+// showAnswer fills a stage, and keeps doing so until the answer has come, through a restart of the server too. Changed is called when that happens.
+export async function showAnswer(stage, id, {investigation, signal, caller, changed}) {
+  for (let wait = '0s'; !signal.aborted; wait = '2s') {
+    try {
+      const a = await ask('show', {id}, {wait, signal}), wasStopping = document.activeElement.matches('form.cancel button');
+      if (investigation && a.investigation !== investigation) throw new Error(`This investigation has no answer ${id}.`);
       fill(stage, view(a, caller, signal));
+      if (wasStopping) stage.querySelector('form.cancel button')?.focus();
       if (a.state !== 'running') return changed();
+    } catch (error) {
+      if (!signal.aborted) fill(stage, failure(error));
+      if (error.reason !== 'away') return;
+      await new Promise(resolve => setTimeout(resolve, retryAfter));
     }
-  } catch (error) {
-    if (!signal.aborted) fill(stage, failure(error));
   }
 }
 
@@ -34,7 +39,7 @@ function view(a, caller, signal) {
     const {e} = current(), [line, element] = rows.find(([l]) => l.id === e && e && l.kind !== 'cause') ?? [];
     for (const [, each] of rows) each.ariaCurrent = String(each === element);
     panel?.remove();
-    element?.after(panel = eventPanel(a, line, symptom));
+    element?.after(panel = eventPanel(a, line, symptomInput(caller, events, symptom.value())));
     element && panel.scrollIntoView({block: 'nearest'});
     diagram && diagram.set({chosen: events.find(event => event.id === e)});
   }
@@ -54,10 +59,11 @@ function view(a, caller, signal) {
 }
 
 // symptomInput begins with the symptom of an alert's link, or else the first error that was printed, and offers those that the operator has listed.
-function symptomInput({symptoms = []}, events) {
+// One that begins with what was typed in another may be left empty.
+function symptomInput({symptoms = []}, events, typed) {
   const printed = events.filter(e => e.text), alarm = printed.find(e => e.alarm === 'error');
   const listed = symptoms.find(s => printed.some(e => e.text.includes(s)));
-  const field = input('The symptom: a regular expression for the bad line', current().symptom ?? listed ?? alarm?.title.replace(/[\\^$.*+?()[\]{}|]/g, '\\$&') ?? '', true);
+  const field = input('The symptom: a regular expression for the bad line', typed ?? current().symptom ?? listed ?? alarm?.title.replace(/[\\^$.*+?()[\]{}|]/g, '\\$&') ?? '', typed === undefined);
   field.setAttribute('list', 'symptoms');
   return {value: () => field.value, elements: [field, h('datalist', {id: 'symptoms'}, symptoms.map(value => h('option', {value})))]};
 }
@@ -78,10 +84,10 @@ function diagramOf(events, choose, signal) {
 
 function eventPanel(a, line, symptom) {
   const at = {window: a.id, event: line.id}, expression = input('A Go expression, or none for the goroutines'), by = input('A delay, such as 200ms', '', true);
-  const other = input('The id of another event', '', true), judged = a.operation === 'history';
+  const other = input('The id of another event', '', true), isMessage = line.kind === 'span' || ['send', 'deliver'].includes(line.message?.kind);
   return h('.chosen-event', h('code.command', line.id), line.data && h('pre.body', line.data),
     form('trace', 'Trace its request', [], () => at),
     form('state', 'Look inside the process', expression, () => ({...at, print: expression.value ? [expression.value] : []})),
     form('why', 'Relate the two', other, () => ({...at, other: other.value.trim()})),
-    form('rerun', 'Rerun with it late', by, () => ({window: a.id, delay: [`${line.id}=${by.value.trim()}`], symptom: judged ? symptom.value() : ''})));
+    isMessage && form('rerun', 'Rerun with it late', [by, symptom.elements], () => ({window: a.id, delay: [`${line.id}=${by.value.trim()}`], symptom: symptom.value()})));
 }

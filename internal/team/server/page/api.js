@@ -5,10 +5,10 @@ import {fill, h} from '/ui/dom.js';
 // ask returns an answer, which may say that its question is still running. It throws the server's refusal.
 export async function ask(operation, question = {}, {wait = '0s', signal} = {}) {
   const response = await fetch(`/api/${operation}?wait=${wait}`, {method: 'POST', body: JSON.stringify(question), signal}).catch(error => {
-    throw signal?.aborted ? error : new Error('The server cannot be reached. What it has kept will be here when it is back.');
+    throw signal?.aborted ? error : Object.assign(new Error('The server cannot be reached. What it has kept will be here when it is back.'), {reason: 'away'});
   });
   if (response.status === 204) return {};
-  const body = await response.json().catch(() => ({message: `The server answers ${response.status}.`}));
+  const body = await response.json().catch(() => ({message: `The server answers ${response.status}.`, reason: response.status >= 502 && 'away'}));
   if (!response.ok) throw Object.assign(new Error(body.message), {reason: body.reason});
   return body;
 }

@@ -80,12 +80,12 @@ function liveForms(investigation) {
 
 // investigationView also serves an answer that is in no investigation.
 async function investigationView({investigation, text: hint}, signal) {
-  const stage = h('.stage.answer'), about = h('section'), trail = h('section.trail'), freshAnswer = latest(signal);
+  const stage = h('.stage.answer'), about = h('section'), trail = h('section.trail'), closing = h(''), freshAnswer = latest(signal);
   let step = null, known;
 
   async function refresh() {
     if (!investigation) return;
-    const {lines: [summary, ...lines]} = await ask('show', {id: investigation}, {signal}), entries = [];
+    const {closed, lines: [summary, ...lines]} = await ask('show', {id: investigation}, {signal}), entries = [];
     const is = JSON.stringify([lines, current().step]);
     if (is === known) return;
     known = is;
@@ -96,6 +96,7 @@ async function investigationView({investigation, text: hint}, signal) {
       else entries.at(-1).append(row({...l, depth: 0}));
     }
     entitle(summary.data, investigation);
+    fill(closing, closed && h('.banner.closed', h('b', 'This investigation is closed.'), h('span', 'Its answers and notes are kept, and its windows are not. To ask more, open another.')));
     fill(about, h('h2', summary.data), h('p.soft', summary.text), heading.map(l => l.kind === 'caveat' ? h('p.complaint', l.text, data(l)) : h('p.soft', l.text)));
     fill(trail, h('h3', 'What has been asked, and noted'), entries.length ? entries : h('p.soft', 'Nothing yet.'));
   }
@@ -106,17 +107,19 @@ async function investigationView({investigation, text: hint}, signal) {
   signal.addEventListener('abort', () => clearInterval(timer));
 
   const text = input('An id, or part of a log line', hint, true), note = h('textarea', {required: true, ariaLabel: 'A note', placeholder: 'A note. Every reader sees it, unmasked.'});
-  fill($('main'), !investigation ? stage : h('.bench', stage, h('aside', about,
+  const chosenEvent = () => stage.querySelector('.chosen-event') ? current().e : undefined;
+  const sure = h('label', h('input', {type: 'checkbox', required: true}), ' Delete its windows, and let its time expire');
+  fill($('main'), closing, !investigation ? stage : h('.bench', stage, h('aside', about,
     h('section', form('history', 'Search', text, () => ({investigation, text: text.value.trim()}))), trail,
-    h('section', form('note', 'Add the note', note, () => ({investigation, text: note.value, event: current().e}), () => { note.value = ''; return refreshQuietly(); })),
-    h('section', h('details', h('summary', 'Pull, inject faults, or close'), liveForms(investigation), form('close', 'Close it, and let its time expire', [], () => ({investigation}), refreshQuietly))))));
+    h('section', form('note', 'Add the note', note, () => ({investigation, text: note.value, event: chosenEvent()}), () => { note.value = ''; return refreshQuietly(); })),
+    h('section', h('details', h('summary', 'Pull, inject faults, or close'), liveForms(investigation), form('close', 'Close it', sure, () => ({investigation}), refreshQuietly))))));
 
   return r => {
     if (r.step === step) return;
     step = r.step;
     const signal = freshAnswer();
     refreshQuietly();
-    if (step) showAnswer(stage, step, {signal, caller, changed: refreshQuietly});
+    if (step) showAnswer(stage, step, {investigation, signal, caller, changed: refreshQuietly});
     else fill(stage, h('.notice', h('h2', 'Search for what went wrong'), h('p', 'Give an order’s id, or part of a log line, or choose an earlier answer. Whoever opens this address sees the same.')));
   };
 }

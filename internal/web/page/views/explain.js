@@ -2,6 +2,7 @@
 
 import {ask} from '../ask.js';
 import {fill, h, latest} from '../dom.js';
+import {banners} from '../panels/banner.js';
 import {button, command, load, notice} from '../panels/notice.js';
 import {address, current, searchOf, windowOf} from '../route.js';
 import {count, length} from '../words.js';
@@ -14,7 +15,8 @@ export async function explainView(r, options, server) {
   const cause = explanation.causes[r.cause ?? 0];
   if (!cause) {
     const back = button('Back to what happened', address({...windowOf(r), ...searchOf(r)}));
-    return {update() {}, element: notice('empty', `No cause of “${r.symptom}” was found`, explanation.conclusion, back)};
+    const outline = await ask('outline', {...windowOf(r), q: r.q}, options);
+    return {update() {}, element: [banners(outline, r), notice('empty', `No cause of “${r.symptom}” was found`, explanation.conclusion, back)]};
   }
   const delays = cause.rerun_flags.filter((_, i, flags) => flags[i - 1] === '--delay');
   const above = h(''), stage = h('.stage');
