@@ -130,7 +130,8 @@ func (s *Server) recording(ctx context.Context, m *meter, q struct{ Seconds int6
 	if err != nil {
 		return nil, err
 	}
-	r := &recording{Now: status.Now, Spans: describeAll(spans)}
+	spans, recent := withoutUsualLag(spans, status.Unsealed)
+	r := &recording{Now: status.Now, Spans: describeAll(seal.Join(slices.Concat(spans, recent)))}
 	for _, c := range status.Clusters {
 		shown := cluster{Name: c.Manifest.Cluster, Hosts: len(c.Manifest.Stored)}
 		if c.Failure != nil {
@@ -140,7 +141,7 @@ func (s *Server) recording(ctx context.Context, m *meter, q struct{ Seconds int6
 		for _, s := range spans {
 			own = append(own, blame(s, c.Manifest))
 		}
-		shown.Spans = describeAll(seal.Join(own))
+		shown.Spans = describeAll(seal.Join(append(own, recent...)))
 		r.Clusters = append(r.Clusters, shown)
 	}
 	r.Alerts = f.alerts(ctx)
@@ -148,6 +149,21 @@ func (s *Server) recording(ctx context.Context, m *meter, q struct{ Seconds int6
 		r.Doubt = err.Error()
 	}
 	return r, nil
+}
+
+// withoutUsualLag parts the last few seconds from a span that has been open for longer. Every host is awaited for those,
+// so the span would name healthy ones. Overdue is what the status says of the time before them.
+func withoutUsualLag(spans []seal.Span, overdue seal.Span) (earlier, recent []seal.Span) {
+	if len(spans) == 0 {
+		return nil, nil
+	}
+	last := spans[len(spans)-1]
+	last.Waits = slices.DeleteFunc(slices.Clone(last.Waits), func(w seal.Wait) bool { return !slices.Contains(overdue.Waits, w) })
+	if last.State != seal.Open || len(last.Waits) == 0 || overdue.To < last.From || overdue.To >= last.To {
+		return spans, nil
+	}
+	recent, last.To = []seal.Span{{From: overdue.To + 1, To: last.To, State: seal.Open}}, overdue.To
+	return append(slices.Clone(spans[:len(spans)-1]), last), recent
 }
 
 // alerts lists those that are pinned. They are a convenience, so a cluster that cannot be read is no error.
