@@ -47,7 +47,6 @@ func (c *cluster) checkTheWholeRun(from, to time.Time, wantMissing []string) {
 			fromOutsideDesk := (strings.HasPrefix(e.Process, "customs-") || strings.HasPrefix(e.Process, largeDesk)) && e.Reply
 			switch {
 			case e.Peer == "service/kube-dns.kube-system" && e.Method == "":
-			case (fromCustomer || fromOutsideDesk) && e.RunUp && e.Peer == "unknown": // a known issue
 			case fromCustomer || fromOutsideDesk:
 				if !e.Outside || fromOutsideDesk && e.Peer != outsideDesksName {
 					c.Fatalf("%+v came from an outside peer", e)

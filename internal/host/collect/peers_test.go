@@ -89,6 +89,28 @@ func TestASummaryListsTheAddressesAndClientPortsOfItsProcesses(t *testing.T) {
 	}
 }
 
+func TestAConnectionIsHeadedUnlessARequestHadNoTag(t *testing.T) {
+	for want, requests := range map[string][]abi.Flags{"[true]": {abi.Headed}, "[false]": {0, abi.Headed}, "[false true]": {abi.Headed, 0}} {
+		h := newHost(t)
+		p, write := h.start("client"), abi.Record{Kind: abi.Write, Op: unix.SYS_WRITE, FD: 5, Result: 1, Flags: abi.Carrier}
+		p.Add(abi.Record{Kind: abi.Syscall, Op: unix.SYS_CONNECT, FD: 5, Result: -int64(unix.EINPROGRESS)})
+		p.Add(abi.Record{Kind: abi.Syscall, Op: unix.SYS_GETPEERNAME, FD: 5, Data: pieces("10.96.0.1:80")})
+		p.Add(abi.Record{Kind: abi.Syscall, Op: unix.SYS_GETSOCKNAME, FD: 5, Data: pieces("10.0.0.1:40000")})
+		p.Add(write) // the preface of HTTP/2
+		for _, flags := range requests {
+			p.Add(abi.Record{Kind: abi.Send, Op: abi.OpSend, FD: 5, Flags: flags})
+			p.Add(write)
+		}
+		var headed []string
+		for _, c := range h.flush().Peers[0].Connections {
+			headed = append(headed, fmt.Sprint(c.Headed))
+		}
+		if slices.Sort(headed); fmt.Sprint(headed) != want {
+			t.Errorf("after requests with the flags %v, its entries are headed: %v", requests, headed)
+		}
+	}
+}
+
 func TestTooManyPeersAreMergedAndNoneIsDropped(t *testing.T) {
 	h := newHost(t)
 	p := h.start("a")

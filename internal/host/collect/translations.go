@@ -30,7 +30,10 @@ type privatePeer struct {
 	openBy      int64 // as in a format.Peer
 }
 
-type connectionUse struct{ read, http bool }
+type connectionUse struct {
+	read, http bool
+	unheaded   bool // a request with no tag in its header had been sent on it
+}
 
 // A flowUse is a flow's first traffic in a flush, and the socket that had it.
 type flowUse struct {
@@ -60,7 +63,10 @@ func (f *flush) notePrivate(key peerKey, id format.ProcessID, r *abi.Record, s s
 	}
 	read := slices.Contains([]abi.Op{kernel.SysRead, kernel.SysReadv, kernel.SysRecvfrom, kernel.SysRecvmsg}, r.Op)
 	before, listed := p.connections[c]
-	p.connections[c] = connectionUse{read: before.read || read, http: s.began.carrier || s.fromStart && s.began.read != 0 && !s.began.notHTTP}
+	p.connections[c] = connectionUse{
+		read: before.read || read, unheaded: before.unheaded || s.unheaded,
+		http: s.began.carrier || s.fromStart && s.began.read != 0 && !s.began.notHTTP,
+	}
 	if !listed {
 		t.connectionCount++
 	}
@@ -85,8 +91,23 @@ func (f *flush) notePrivate(key peerKey, id format.ProcessID, r *abi.Record, s s
 	p.flows[flow] = use
 }
 
+// joinPrefaces takes what a connection exchanged before its first request for part of the connection that it then became.
+// HTTP/2 always begins so. Listed apart, those bytes would pass for requests that do not name their sender.
+func (p *privatePeer) joinPrefaces() {
+	for c, preface := range p.connections {
+		headed := c
+		headed.Headed = true
+		if use, found := p.connections[headed]; found && !c.Headed && preface.http && !preface.unheaded {
+			use.read = use.read || preface.read
+			p.connections[headed] = use
+			delete(p.connections, c)
+		}
+	}
+}
+
 // describe fills in what a summary says of a private peer.
 func (f *flush) describe(listed *format.Peer, p *privatePeer) {
+	p.joinPrefaces()
 	for c, use := range p.connections {
 		c.Read, c.HTTP = use.read, use.http
 		listed.Connections = append(listed.Connections, c)
