@@ -13,9 +13,9 @@ import (
 )
 
 // learnTranscripts replays the lives that speak HTTP/2 through a proxy, for the bytes and the plain headers of those connections.
-// It also learns the plain requests of outside clients that use TLS.
+// It also learns the plain requests of outside clients that use TLS, and the calls that a scoped rerun may answer as they were recorded.
 func learnTranscripts(ctx context.Context, w *window.Window, lives []*baseline.Life) error {
-	wanted := slices.Concat(baseline.MayBeRelayed(lives), baseline.TLSClients(lives))
+	wanted := slices.Concat(baseline.MayBeRelayed(lives), baseline.TLSClients(lives), baseline.ScopedCalls(lives))
 	if len(wanted) == 0 {
 		return nil
 	}

@@ -7,7 +7,7 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
-// A scoped rerun runs only some of the recorded processes. Their connections with the others are CUT: nothing arrives on one, and what is written to it goes nowhere.
+// A scoped rerun runs only some of the recorded processes. Their connections with the others are CUT: no request arrives on one, and a call on it gets at most a recorded answer.
 
 // notePeer adds the process that a tag or a header names to those of r's connection. A request that names none is the outside's.
 func (st *lifeScan) notePeer(r *abi.Record) {
@@ -73,4 +73,18 @@ func (o *Opening) cut() {
 
 func union(a, b []format.ProcessID) []format.ProcessID {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+}
+
+// ScopedCalls returns the connections on which some lives called processes that are cut off. With them come those of HTTP/1 to
+// the processes that run, since a rerun may send one of their calls elsewhere.
+func ScopedCalls(lives []*Life) (all []*Opening) {
+	for _, l := range lives {
+		callsOut := slices.ContainsFunc(l.Openings, func(o *Opening) bool { return o.Cut && o.Dialled() })
+		for _, o := range l.Openings {
+			if callsOut && o.Dialled() && o.Conn != 0 && (o.Cut && (o.HTTP1 || o.FreeFrom != 0) || o.HTTP1 && o.Peer != nil) {
+				all = append(all, o)
+			}
+		}
+	}
+	return all
 }

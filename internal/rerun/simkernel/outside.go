@@ -82,7 +82,7 @@ func (w *World) meetOutsiders() {
 			}
 			s := w.network.sockets[o]
 			if o.Cut {
-				s.cutOff(cutEnd{leadsTo: o.Correspondents})
+				s.cutOff(cutEnd{leadsTo: o.Correspondents, leftOut: leftOut{recorded: o}})
 				continue
 			}
 			s.talk = &talk{socket: s, script: o, randoms: slices.Clone(o.Randoms)}
@@ -189,6 +189,10 @@ func (t *talk) excusePings() bool {
 func (t *talk) resume(seq uint64) {
 	t.reached = seq - min(seq, 1)
 	t.randoms = slices.DeleteFunc(t.randoms, func(in baseline.Input) bool { return in.Seq < seq })
+	if t.cut {
+		t.resumeCalls(t.socket.owner.departure.Time.UnixMicro())
+		return
+	}
 	if t.hasCopy() {
 		t.leaveCopy(seq)
 		return
@@ -323,6 +327,8 @@ func (t *talk) say(b []byte, write *abi.Record) {
 	t.said++
 	t.noteStraying(same, now)
 	switch {
+	case t.cut:
+		t.sayToLeftOut(b, write)
 	case t.hasCopy():
 		t.sayToCopy(b, t.arrival(write), now)
 	case t.sayToStandIn(b, write):

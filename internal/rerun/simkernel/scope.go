@@ -15,7 +15,8 @@ import (
 )
 
 // A scoped rerun has only the processes of one story, and admits only that story's requests. Every process leaves its log at the
-// change. Requests that are under way go on until they call a process that does not run. Any other that comes is refused before its handler.
+// change. Requests that are under way go on, as do timers, and leftout.go answers the calls that they made in the recording too.
+// Any other request that comes is refused before its handler.
 //
 // The model cannot tell whose work an event is. So it lists all that may call for a wider scope, and its caller picks out the story's.
 
@@ -41,10 +42,12 @@ type Omissions struct {
 	Contact string
 }
 
-// An Escape is a message that went nowhere. Its Seq is 0 if it is not known what the process would have sent.
+// An Escape is a message to a process that does not run. Its Seq is 0 if it is not known what the process would have sent.
 type Escape struct {
 	EventID
 	To []format.ProcessID // those that it may have reached; nil if that is not known
+	// Answered says that the recording has just that call, and that it got the recorded answer.
+	Answered bool
 }
 
 // scoping is a process's part in this file.
@@ -53,24 +56,33 @@ type scoping struct {
 	admitted []EventID
 	cutTalks []*talk
 	heldBack bool // it has refused a request that is not admitted
+
+	calledOut []*pastCall // see pastCalls
 }
 
 // cutEnd is a talk's.
 type cutEnd struct {
 	cut      bool
 	leadsTo  []format.ProcessID
-	escapes  []uint64
+	escapes  []escape
 	isNew    bool // the rerun made the connection
 	hasCalls bool // it carries RPCs
 
 	statements map[uint64]*stores.Call // of a talk with a server, by the event of each write
+	leftOut
+}
+
+// An escape is the event of an Escape, and the number of its call on the connection.
+type escape struct {
+	seq  uint64
+	call uint32
 }
 
 func (p *process) eventID(seq uint64) EventID { return EventID{p.Process.ID, seq} }
 
 // cutOff makes s a connection with processes that do not run.
 func (s *socket) cutOff(end cutEnd) {
-	end.cut = true
+	end.cut, end.begun, end.answered = true, map[uint32][]byte{}, map[uint32]bool{}
 	s.talk = &talk{socket: s, script: &baseline.Opening{}, cutEnd: end}
 	s.owner.cutTalks = append(s.owner.cutTalks, s.talk)
 }
@@ -108,10 +120,10 @@ func (p *process) noteScoped(q *Question, r *abi.Record) {
 		if !t.hasCalls {
 			t.hasCalls, t.escapes = true, nil // they were its handshake
 		}
-		t.escapes = append(t.escapes, r.Seq)
+		t.escapes = append(t.escapes, escape{r.Seq, streamOf(baseline.PlaceOf(r, nil))})
 	case r.Kind != abi.Write:
-	case t.cut && r.Flags&abi.Carrier == 0 && !t.hasCalls:
-		t.escapes = append(t.escapes, r.Seq)
+	case t.cut && r.Flags&abi.Carrier == 0 && !t.hasCalls && t.framed == nil:
+		t.escapes = append(t.escapes, escape{seq: r.Seq})
 	case t.with != nil && t.with.proxy == nil:
 		if t.statements == nil {
 			t.statements = map[uint64]*stores.Call{}
@@ -256,11 +268,11 @@ func (w *World) omissions() *Omissions {
 			o.Contact = p.Process.Name + " " + how
 		}
 		for _, t := range p.cutTalks {
-			if t.isNew && !t.hasCalls { // a caller may be waiting for its handshake
-				t.escapes = []uint64{0}
+			if isGreeted := t.framed != nil && t.leadsTo != nil; t.isNew && !t.hasCalls && !isGreeted { // a caller may be waiting for its handshake
+				t.escapes = []escape{{}}
 			}
-			for _, seq := range t.escapes {
-				o.Escapes = append(o.Escapes, Escape{p.eventID(seq), t.leadsTo})
+			for _, e := range t.escapes {
+				o.Escapes = append(o.Escapes, Escape{p.eventID(e.seq), t.leadsTo, t.answered[e.call]})
 			}
 		}
 	}
