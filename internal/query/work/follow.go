@@ -23,6 +23,7 @@ type follower struct {
 	timer      uint64 // the event of the timer that is about to run, or 0 if it has none
 	goroutines map[uint64]*goroutine
 	channels   map[uint64]*channel   // by address
+	filled     map[uint64]*channel   // those of them that hold a value; a process makes thousands a second, and few do
 	armed      map[uint64]armedTimer // by address
 	hasCalled  map[Request]bool
 	notesWaits bool // the binary is later than 0.6
@@ -131,16 +132,20 @@ func (f *follower) follow(n abi.Note) {
 		delete(f.goroutines, g.id)
 	case abi.NoteMake:
 		f.channels[n.Object] = &channel{id: channelID{n.Object, f.now}, maker: g.id, madeFor: g.Request, madeAfter: f.lastEvent}
+		delete(f.filled, n.Object)
 	case abi.NotePut:
 		c := f.channel(n.Object)
 		if c.slots == nil {
 			c.slots = map[uint64]value{}
 		}
-		c.slots[n.Other] = f.put(g, c, n.Site)
+		c.slots[n.Other], f.filled[n.Object] = f.put(g, c, n.Site), c
 	case abi.NoteTake:
 		c := f.channel(n.Object)
 		f.take(g, c, c.slots[n.Other], n.Site)
-		delete(c.slots, n.Other)
+		if delete(c.slots, n.Other); len(c.slots) == 0 {
+			c.slots = nil
+			delete(f.filled, n.Object)
+		}
 	case abi.NoteHandoff:
 		c := f.channel(n.Object)
 		f.take(g, c, f.put(f.goroutine(n.Other), c, n.Site), n.Site)
@@ -161,11 +166,11 @@ func (f *follower) follow(n abi.Note) {
 	case abi.NoteLost:
 		f.Losses = append(f.Losses, f.lastEvent)
 		f.eachPending(func(c claim, p Pending) { f.leave(c, Pending{Lost, p.Function}) })
-		clear(f.goroutines)
-		clear(f.armed)
-		for _, c := range f.channels {
-			clear(c.slots)
+		for _, c := range f.filled {
+			c.slots = nil
 		}
+		// To clear a map takes as long as it was ever large, and a busy process loses notes thousands of times.
+		f.goroutines, f.filled, f.armed = map[uint64]*goroutine{}, map[uint64]*channel{}, map[uint64]armedTimer{}
 	}
 	g.seen = f.lastEvent
 }

@@ -56,7 +56,7 @@ func (f *follower) eachPending(yield func(claim, Pending)) {
 			yield(g.claim, Pending{Running, g.function})
 		}
 	}
-	for _, c := range f.channels {
+	for _, c := range f.filled {
 		isUntried := f.usage.channels[c.id] == nil && c.madeFor == 0 && f.notesWaits // its workers may have been busy all along
 		for _, v := range c.slots {
 			if !v.isToken && (c.worker != 0 && f.goroutines[c.worker] != nil || isUntried && !v.fromWorker) {

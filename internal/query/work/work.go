@@ -131,7 +131,7 @@ func Follow(notes iter.Seq[abi.Note], event func(seq uint64) Event) *Attribution
 			events: map[uint64]claimedEvent{}, Expiries: map[uint64]bool{}, Unfinished: map[Request][]Pending{}, Waits: map[Request][]Wait{}, Sleepers: map[uint64]Sleeper{},
 		},
 		usage: survey(notes, event), event: event, hasCalled: map[Request]bool{},
-		goroutines: map[uint64]*goroutine{}, channels: map[uint64]*channel{}, armed: map[uint64]armedTimer{},
+		goroutines: map[uint64]*goroutine{}, channels: map[uint64]*channel{}, filled: map[uint64]*channel{}, armed: map[uint64]armedTimer{},
 	}
 	for n := range notes {
 		f.now++
