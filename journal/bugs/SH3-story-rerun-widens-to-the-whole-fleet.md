@@ -1,19 +1,15 @@
 # SH3: story rerun widens to the whole fleet
 
-State: open
+State: fixed
 
 **Found by** a test of the real programs.
 
-journal/reruns-at-full-size.md: "A story has some 27 processes whatever the fleet's size." `rerun --help`: `--traffic story` runs the requests "of --about alone".
+**How it showed.** The story passes three processes, and each process of the fleet calls a peer from a timer once a second. `rerun --traffic story` widened until it had the whole fleet, and made four runs of it at once on one worker. With 306 processes that was 1,224 replayed processes and 11 GB.
 
-Here the story passes three processes. But each process also calls a peer from a timer once a second, as a health check, a poller or a cache's refresh does.
-`rerun --traffic story` widens again and again until it has the whole fleet, prepares each scope anew, and makes four runs of it at once on one worker.
-With 306 processes that was 1,224 replayed processes and 11 GB. Nothing compares a widened scope with the worker's memory before it is fetched.
-CONTROL=1 has only the story's first process call from a timer, and rarely. PROCESSES=N changes the fleet's size.
+**Cause.** A call to a process that does not run went nowhere. So `tooNarrow` asked for the target of every call that no held-back request had led to, and that one's timers did the same.
 
-Cause: experiment.tooNarrow (internal/query/verdict/scope.go) asks for the target of every call that no held-back request led to, so any timer's call widens the
-scope, and the new process's timers do so again. Scope.widen (internal/query/scope/scope.go) allows that 12 times, with no bound on the size, and calls renew each time.
+**Fix.** A call that the recording has too, with the same method and body at the same time, gets its recorded answer (`simkernel/leftout.go`). The scope grows only for a call that comes of the story, or that passes through one of its processes and has no such twin (`verdict/scopecalls.go`). [The options](../timers-in-a-story.md).
 
-**Not yet tried.** A timer's call to a process outside the scope needs its recorded answer, and not its target.
+**Test.** `TestATimersCallWidensAStoryOnlyIfTheChangeAltersIt`, with a health check that decides the story's route and an outbox that names no story; `TestACallToALeftOutProcessIsAnsweredOnlyAsItsTwinWas`.
 
-**Test.** `test/known/testdata/SH3-story-rerun-widens-to-the-whole-fleet.py`.
+**Cost.** Each run decodes its processes' connections to the others. A timer's call under TLS, or in another protocol, still brings in its target, though not what that one's timers call.

@@ -151,6 +151,40 @@ func TestAStorysCureIsNotTakenForTheFleets(t *testing.T) {
 	}
 }
 
+// Each office checks the next one's health from a timer, and ships only while that is well. Another timer empties its outbox.
+func TestATimersCallWidensAStoryOnlyIfTheChangeAltersIt(t *testing.T) {
+	const offices, first = 4, 7900
+	f := newFleet(t)
+	var ports []int
+	for port := first; port < first+offices; port++ {
+		env := map[string]string{}
+		if port+1 < first+offices {
+			env["DEPOT"] = "http://" + f.at(port+1)
+		}
+		f.add(fmt.Sprint("office-", port), port, env)
+		ports = append(ports, port)
+	}
+	f.up(ports...)
+	var shipped, posted string
+	window := f.recordCalmly(2*aftermath, func() {
+		time.Sleep(time.Second) // for a check that began before the next office did
+		shipped, posted = fresh("seat"), fresh("seat")
+		f.call("POST", first, "/post?seat="+posted)
+		time.Sleep(time.Second)
+		f.call("POST", first, "/ship?seat="+shipped)
+	})
+	rerun := func(symptom, about string) scopedOutcome {
+		delay := fmt.Sprint(f.delivery(window, fmt.Sprint("office-", first), about).ID, "=2500ms")
+		return list[scopedOutcome](f, "rerun", window, "--delay", delay, "--symptom", symptom, "--about", about, "--traffic", "story", "-o", "again")[0]
+	}
+	if o := rerun("SHIPPED", shipped); o.Observed != "persists" || o.HeldBack.Processes != offices-1 {
+		t.Errorf("the checks of health should have had their recorded answers: %+v", o)
+	}
+	if o := rerun("POSTED", posted); o.Observed != "persists" || o.HeldBack.Processes != offices-2 {
+		t.Errorf("the outbox should have taken in the second office, and no other: %+v", o)
+	}
+}
+
 func (f *fleet) endOf(window string) int64 {
 	text, err := os.ReadFile(filepath.Join(f.dir, window, "manifest.json"))
 	f.must(err)

@@ -70,3 +70,19 @@ func TestAFunctionThatAwaitsACancellationIsItsRequests(t *testing.T) {
 		t.Errorf("%v is unfinished", a.Unfinished)
 	}
 }
+
+// A pass over every channel at each loss would take hours.
+func TestABusyProcessMayLoseNotesOften(t *testing.T) {
+	const many = 300_000
+	a := play(t, func(s *script) {
+		for i := range uint64(many) {
+			s.note(abi.NoteMake, 1, another+1+i, 0)
+		}
+		for range many {
+			s.note(abi.NoteLost, 0, 0, 0)
+		}
+	})
+	if len(a.Losses) != many {
+		t.Errorf("it has %d losses", len(a.Losses))
+	}
+}

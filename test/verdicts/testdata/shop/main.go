@@ -4,6 +4,7 @@
 //	till ADDRESS     charges through LEDGER, and tries again if that takes over 1.5 s
 //	ledger ADDRESS   charges, as often as it is asked
 //	clerk ADDRESS    asks a store whatever it is told to
+//	office ADDRESS   calls another from timers
 package main
 
 import (
@@ -42,7 +43,7 @@ func main() {
 	if build == "fixed" {
 		fmt.Println("this instance is", rand.Uint64())
 	}
-	map[string]func(){"desk": desk, "till": till, "ledger": ledger, "clerk": clerk}[os.Args[1]]()
+	map[string]func(){"desk": desk, "till": till, "ledger": ledger, "clerk": clerk, "office": office}[os.Args[1]]()
 	if address := os.Getenv("NATS"); address != "" {
 		joinQueue(address)
 	}

@@ -1,0 +1,38 @@
+# Timers' calls in a story's rerun
+
+## The problem
+
+A story's rerun runs only the story's processes. Real processes also call others from timers: health checks, pollers, outboxes. Such a call went nowhere, so its target was taken in, and then the targets of that one's timers ([SH3](bugs/SH3-story-rerun-widens-to-the-whole-fleet.md)).
+On the production profile at 300 processes, with a health check each second, a story of 26 processes grew to 63, then to 163, and was stopped after four minutes.
+
+## The options
+
+| Option | Why not, or why |
+|---|---|
+| Leave the call unanswered, as a held-back request's is | It is three lines, and gave 4 processes of 120. But a health check that times out changes the story's route, and a delay then seems to cure. The placebo does not show that, since its story is over before the timeout. |
+| Run the target, and ignore what its own timers call | It suits every protocol. But a story of 26 grows to 63 at once, and is prepared twice. **It is kept for the calls that cannot be read,** as under TLS. |
+| Play the connection's recorded bytes | The check shares its connection with the requests that are held back, so its stream numbers and compressed headers differ. |
+| Answer a call like any recorded one of its method | An outbox's call would get the answer to another, and nothing would show that the change had reached it. |
+| **Chosen:** answer it as its twin was, by frames | The twin is a recorded call of the same process, with the same method and body, within 20 ms. The code that plays a proxy already decodes both versions of HTTP. |
+
+## The rules, and what each guards against
+
+| The scope takes in the target of | Because |
+|---|---|
+| A call that comes of the story, or of a timer that passes its text on | An outbox carries the story. |
+| Another call with no twin, if its work passed through a process of the story | An outbox may carry a count, and no id. A delay moves that call to another tick. |
+| A call that had its twin's answer, if background work had by then sent that target something else, or less | A poller would hear what an outbox has not yet delivered. |
+
+A process that was taken in only for a timer does not widen the scope by its own timers, unless the third rule applies. So a scope is at most the story's processes and what their own timers reach.
+
+**A twin may have gone to another address.** The first case that was tried shares one counter between its timer and its handlers, to pick a peer. With the other requests held back, the timer picks another. A twin to the same address is preferred.
+
+**Calls that are under way at the change** end as they did, whoever made them. Before, they hung, and were not even listed.
+
+## What is still taken on trust
+
+Headers are not compared, since they hold timeouts and trace ids. A story that passes three outboxes with no id in any of them, and is then polled for, gets a recorded answer that may be stale. The verdict is for the story alone in any case, and is never confirmed.
+
+## Figures
+
+With 60 small processes the rerun ran 60 of them, in 18 s of CPU and 2.5 GB. It now runs 3, in 1 s and 255 MB.
