@@ -39,7 +39,7 @@ func TestALostCorrectionCannotJoinTwoWrites(t *testing.T) {
 func TestALostCorrectionCannotJoinTwoWritesOnOneMachine(t *testing.T) {
 	t.Parallel()
 	t.Run("nothing foretold it", func(t *testing.T) { stageBigWriteTo(t, "bigwrite", 4096, 0).wantHole() })
-	t.Run("the window is small", func(t *testing.T) { stageBigWriteTo(t, "uncutwrite", 1, 0).wantForetold() })
+	t.Run("the window is small", func(t *testing.T) { stageBigWriteTo(t, "polledwrite", 1, 0).wantTrueTags() })
 	t.Run("the window is small, and the write is plain", func(t *testing.T) { stageBigWriteTo(t, "bigwrite", 1, 0).wantTrueTags() })
 	t.Run("the log shows it", func(t *testing.T) {
 		c := stageBigWriteTo(t, "lowwater", 4096, 0)
@@ -64,7 +64,7 @@ func (c bigWrite) wantHole() {
 
 // A small window makes small segments, and the kernel then counts more overhead than bytes.
 func TestAWriteToASmallWindowMakesNoHole(t *testing.T) {
-	stageBigWrite(t, "uncutwrite", 1).wantForetold()
+	stageBigWrite(t, "polledwrite", 1).wantTrueTags()
 }
 
 func TestAPlainWriteToASmallWindowMakesNoHole(t *testing.T) {

@@ -55,6 +55,7 @@ func TestSocketsAnswerAsInStockGo(t *testing.T) {
 		"directsendfile": "received 1000000",
 		"shortwrite":     "received 1000000",
 		"wholewrites":    "write 80000",
+		"partedwrites":   "the same bytes: true",
 		"shortread":      `read "HEADbody"`,
 		"widepeek":       `peeked "HEADbody"`,
 		"peekoffset":     `peeked "cd"`,

@@ -2,8 +2,19 @@
 
 package live
 
-import "testing"
+import (
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"reprise.dev/reprise/internal/shim/kernel"
+)
 
 func TestKnownIssueAPauseInATCPWriteThatCannotBeCutMakesAHole(t *testing.T) {
-	newRecordingBench(t).fillASmallWindow(func(s *socket) { s.polled = true })
+	b := newRecordingBench(t)
+	stamping := struct {
+		unix.Cmsghdr
+		flags uint64
+	}{Cmsghdr: unix.Cmsghdr{Len: uint64(unix.CmsgLen(4)), Level: unix.SOL_SOCKET, Type: unix.SO_TIMESTAMPING}}
+	b.fillASmallWindow(b.sendmsgDuringAPause(kernel.BytesOf(&stamping)), func(*socket) {})
 }

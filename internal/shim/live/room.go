@@ -60,7 +60,7 @@ func (d *logLayer) expectedSize(x *exchange, s *socket, room, used uintptr) uint
 	case s.packets, room == 0 && used == 0: // the kernel does not tell of its buffer
 	case s.family == kernel.FamilyUnix:
 		size = min(size, unixRoom(2*room+used, used))
-	case s.mayCutWrite(x):
+	case x.call.IsDivisible(&x.shape):
 		size = min(size, max(room, abi.PageSize))
 		if !s.segmentsFit(size, room) { // a buffer with any room takes one more segment
 			segment := s.segmentSize()
@@ -68,12 +68,6 @@ func (d *logLayer) expectedSize(x *exchange, s *socket, room, used uintptr) uint
 		}
 	}
 	return size
-}
-
-// mayCutWrite reports whether a write may be made shorter than the kernel would have it. Package net
-// goes on with the rest of a write or a writev, but not of a sendmsg.
-func (s *socket) mayCutWrite(x *exchange) bool {
-	return s.watched() && !s.polled && (x.call.Op == kernel.SysWrite || x.call.Op == kernel.SysWritev)
 }
 
 // unixRoom is how many bytes a Unix stream takes. It is never too low, since callers there count on whole writes.

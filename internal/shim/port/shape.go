@@ -157,6 +157,15 @@ func (s *Shape) describeMessage(m *kernel.Msghdr) {
 	}
 }
 
+func (s *Shape) hasControl() bool {
+	for _, b := range s.Buffers() {
+		if b.place == inControl {
+			return b.Size != 0
+		}
+	}
+	return false
+}
+
 func (s *Shape) add(b Buffer) {
 	if b.Addr == 0 {
 		b.Size = 0

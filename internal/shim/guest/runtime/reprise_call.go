@@ -74,17 +74,18 @@ func (r *repriseRequest) awaitWhole() int64 {
 	flags, offset := r.Flags, r.Args[3]
 	result := r.await()
 	for r.More {
-		r.Done, r.Flags = r.Done+port.MaxPayload, flags
-		if int64(offset) >= 0 && r.Op != kernel.SysRead && r.Op != kernel.SysWrite && r.Op != kernel.SysReadv && r.Op != kernel.SysWritev {
+		r.Done, r.Flags = r.Done+uintptr(r.Result), flags
+		ofFile := r.Kind != shim.Write // no other goroutine's bytes may come between the parts of a write to a stream
+		if ofFile && int64(offset) >= 0 && r.Op != kernel.SysRead && r.Op != kernel.SysWrite && r.Op != kernel.SysReadv && r.Op != kernel.SysWritev {
 			r.Args[3] += port.MaxPayload
 		}
-		if r.MayPark {
+		if ofFile && r.MayPark {
 			Gosched()
 		}
 		result = int64(r.Done) + max(r.await(), 0)
 	}
 	if r.Done > 0 {
-		r.Result, r.Args[3] = result, offset
+		r.Result, r.Args[3], r.Done = result, offset, 0
 	}
 	return result
 }
@@ -106,7 +107,7 @@ func (r *repriseRequest) eachMessage(f *repriseFile) int64 {
 	r.Args[2] = flags &^ waitForOne
 	for done, began := int64(0), nanotime(); done < count; done++ {
 		r.Flags = 0
-		if result := r.await(); result < 0 && done == 0 {
+		if result := r.awaitWhole(); result < 0 && done == 0 {
 			return result
 		} else if result < 0 {
 			if receives && result != -kernel.EAGAIN {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	. "example.com/programs/program"
 )
@@ -93,6 +96,31 @@ func wholeWrites() {
 	defer client.Close()
 	Check(client.(*net.UnixConn).SetWriteBuffer(64 << 10))
 	fmt.Println("write", Must(syscall.Write(descriptor(client), b)))
+}
+
+// partedWrites makes single calls of several buffers that overfill the socket, and resumes each where it ended.
+func partedWrites() {
+	client, server := acquainted("tcp")
+	addToOwnEpoll(descriptor(client))
+	Check(client.(*net.TCPConn).SetWriteBuffer(32 << 10))
+	all, got := Noise(3_000_000), make(chan []byte)
+	go func() { got <- Must(io.ReadAll(server)) }()
+	left := all
+	Check(rawConn(client).Write(func(fd uintptr) bool {
+		for len(left) > 0 {
+			size := min(len(left), 500_000)
+			n, err := unix.SendmsgBuffers(int(fd), [][]byte{left[:size/50], left[size/50 : size/9], left[size/9 : size]}, nil, nil, 0)
+			if err == nil {
+				left = left[n:]
+			}
+			if err != nil || n < size { // a short write says that an edge will come
+				return false
+			}
+		}
+		return true
+	}))
+	Check(client.Close())
+	fmt.Println("the same bytes:", bytes.Equal(<-got, all))
 }
 
 // twoWrites returns a connection that holds two writes, whose edges have passed.

@@ -30,7 +30,6 @@ func lowerWater(fd int) {
 	Check(syscall.SetsockoptInt(fd, syscall.IPPROTO_TCP, tcpNotSentLowWater, 1))
 }
 
-// addToOwnEpoll keeps the driver from making a socket's writes shorter.
 func addToOwnEpoll(fd int) {
 	Check(syscall.EpollCtl(Must(syscall.EpollCreate1(0)), syscall.EPOLL_CTL_ADD, fd, &syscall.EpollEvent{Events: syscall.EPOLLOUT}))
 }

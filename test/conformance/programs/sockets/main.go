@@ -30,10 +30,10 @@ func main() {
 		"madeblocking": madeBlocking, "firstlisten": firstListen, "firstbind": firstBind,
 		"rawread": rawRead, "batches": batches, "unixcalls": unixCalls, "packets": packets,
 		"discarded": discarded, "longpackets": longPackets, "roomyreads": roomyReads,
-		"copiedwrite": copiedWrite, "directsendfile": directSendfile, "wholewrites": wholeWrites, "shortwrite": shortWrite,
+		"copiedwrite": copiedWrite, "directsendfile": directSendfile, "wholewrites": wholeWrites, "partedwrites": partedWrites, "shortwrite": shortWrite,
 		"shortread": shortRead, "widepeek": widePeek, "peekoffset": peekOffset, "readmark": readMark, "urgent": urgent,
 		"spreadread": onAllCores(shortRead), "spreadwrite": onAllCores(shortWrite),
-		"bigwrite": func() { bigWrite(func(int) {}) }, "lowwater": func() { bigWrite(lowerWater) }, "uncutwrite": func() { bigWrite(addToOwnEpoll) },
+		"bigwrite": func() { bigWrite(func(int) {}) }, "lowwater": func() { bigWrite(lowerWater) }, "polledwrite": func() { bigWrite(addToOwnEpoll) },
 	} {
 		programs[name] = func(context.Context) { f() }
 	}
