@@ -215,7 +215,7 @@ func (a *agent) openSpool(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	a.sink = &sink{spool: a.spool, cluster: a.cluster, hashKey: hashKey, seen: tally{holes: map[string]int64{}}}
+	a.sink = &sink{spool: a.spool, cluster: a.cluster, hashKey: hashKey, log: a.Log, seen: tally{holes: map[string]int64{}}}
 	if a.lost = a.owed(); latest == nil {
 		return nil
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"log/slog"
 	"sync"
 
 	"reprise.dev/reprise/internal/format"
@@ -19,7 +20,8 @@ type sink struct {
 	spool   *spool.Spool
 	cluster *client.Cluster
 	hashKey [32]byte
-	shipLog *shipLog // if not nil, it is told of each run
+	log     *slog.Logger // or nil
+	shipLog *shipLog     // if not nil, it is told of each run
 
 	mu     sync.Mutex
 	latest *format.Summary
@@ -63,11 +65,22 @@ func (s *sink) Commit(ctx context.Context, summary *format.Summary) error {
 	if err := s.add(ctx, spool.Summaries, summaryItem(summary)); err != nil {
 		return err
 	}
+	s.logLostImages(summary)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.latest = summary
 	s.seen.add(summary)
 	return nil
+}
+
+func (s *sink) logLostImages(summary *format.Summary) {
+	for _, r := range summary.Reports {
+		for _, image := range r.Images {
+			if image.Lost != "" && image.Lost != format.Stillborn && s.log != nil {
+				s.log.Warn("a checkpoint was lost", "process", r.Name, "event", image.Seq, "cause", image.Lost)
+			}
+		}
+	}
 }
 
 // noteAwaited is told of the memberships that the agent remembers.

@@ -163,7 +163,7 @@ func TestLostImages(t *testing.T) {
 			causes = append(causes, fmt.Sprint(image.Seq, " ", image.Lost, image.Pieces))
 		}
 	}
-	if want := []string{"2 its image was never finished[]", "3 malformed image: it is cut short[]"}; !slices.Equal(causes, want) || len(h.files()) != 1 {
+	if want := []string{"2 its image was never finished: its writer was killed, as it is near a memory limit or at a container's end[]", "3 malformed image: it is cut short[]"}; !slices.Equal(causes, want) || len(h.files()) != 1 {
 		t.Errorf("got %q, want %q; the files are %v", causes, want, h.files())
 	}
 }

@@ -104,11 +104,25 @@ func (d *Dir) OpenImage(c Checkpoint) (io.ReadCloser, error) {
 	if missing := errors.Is(err, fs.ErrNotExist); missing && writing {
 		return nil, ErrImagePending
 	} else if missing {
-		return nil, ErrImageLost
+		return nil, fmt.Errorf("%w: %s", ErrImageLost, d.whyLost(c))
 	} else if err != nil {
 		return nil, err
 	}
 	return asStream(f), nil
+}
+
+// whyLost tells that from what an image's writer has left.
+func (d *Dir) whyLost(c Checkpoint) string {
+	part, err := d.openFor(c.Process, processesFolder, c.file(partSuffix))
+	if err != nil {
+		return "the process ended first, or its file could not be made or was removed"
+	}
+	defer part.Close()
+	var note abi.LostImage
+	if binary.Read(part, binary.LittleEndian, &note) != nil || note.Magic != abi.LostMagic {
+		return "its writer was killed, as it is near a memory limit or at a container's end"
+	}
+	return note.Cause.String()
 }
 
 // RemoveImage deletes whatever there is of a checkpoint's image.

@@ -2,7 +2,9 @@ package hostdir_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -155,6 +157,25 @@ func TestImageFates(t *testing.T) {
 			t.Errorf("checkpoint %d: got %v, want %v", seq, err, want)
 		} else if err == nil {
 			ok(t, f.Close())
+		}
+	}
+}
+
+func TestALostImageHasTheCauseThatItsWriterLeft(t *testing.T) {
+	d := open(t, t.TempDir())
+	p := hostdirtest.Start(t, d.Path(), "a")
+	note, err := binary.Append(nil, binary.LittleEndian, abi.LostImage{Magic: abi.LostMagic, Cause: abi.Unallocated})
+	ok(t, err)
+	for seq, c := range []struct {
+		part []byte
+		want string
+	}{{nil, "ended first"}, {[]byte{}, "killed"}, {make([]byte, 5000), "killed"}, {note, abi.Unallocated.String()}} {
+		if c.part != nil {
+			ok(t, os.WriteFile(filepath.Join(d.Path(), "processes", fmt.Sprintf("%v.%d.part", p.ID, seq+10)), c.part, 0o600))
+		}
+		_, err := d.OpenImage(hostdir.Checkpoint{Process: p.ID, Seq: uint64(seq + 10)})
+		if !errors.Is(err, hostdir.ErrImageLost) || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("got %v, want %q", err, c.want)
 		}
 	}
 }

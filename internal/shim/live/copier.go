@@ -81,7 +81,11 @@ func copyAhead() {
 	kernel.Call3(kernel.SysFlock, uintptr(c.mirror), kernel.LockExclusive, 0)
 	end := uint64(failed)
 	if c.mirror >= 0 && d.copyBinary() && c.follow(d) {
-		if whole := d.imageName(c.image.Seq, ".image"); c.finish() && name.Rename(d.folder, &whole) {
+		whole, part := d.imageName(c.image.Seq, ".image"), d.imageName(c.image.Seq, ".part")
+		if !c.finish() {
+			giveUpImage(c.mirror, abi.Unwritten)
+			name.Rename(d.folder, &part)
+		} else if name.Rename(d.folder, &whole) {
 			end = done
 		}
 	} else if c.scan.Failed {

@@ -1,13 +1,17 @@
 package live
 
 import (
+	"bytes"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/kernel"
 )
@@ -21,6 +25,17 @@ func TestClosingAConnectionDoesNotWaitForACheckpointsHelper(t *testing.T) {
 	s.connected = true
 	if b.forget(s.fd); *heldByHelper() == 0 {
 		t.Error("it waited")
+	}
+}
+
+func TestAWriterThatGivesUpLeavesTheCause(t *testing.T) {
+	part := must.Get(os.Create(filepath.Join(t.TempDir(), "part")))
+	defer part.Close()
+	must.Get(part.Write(make([]byte, 1<<20)))
+	giveUpImage(int64(part.Fd()), abi.Unwritten)
+	want := abi.LostImage{Magic: abi.LostMagic, Cause: abi.Unwritten}
+	if left := must.Get(os.ReadFile(part.Name())); !bytes.Equal(left, kernel.BytesOf(&want)) {
+		t.Errorf("it left %d bytes", len(left))
 	}
 }
 
