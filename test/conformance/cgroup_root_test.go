@@ -28,14 +28,21 @@ func TestAProcessNearItsMemoryLimitTakesCheckpoints(t *testing.T) {
 	r.replays(r.finish(), "flood")
 }
 
-// The folder of an agent of 0.2 has no socket to ask at. The binary alone is over a fortieth of this limit.
-func TestAProcessWithALimitIsRecordedByAnAgentThatCannotAllocate(t *testing.T) {
+// Only the agent can allocate the rest of the ring.
+func TestAnIdleLimitedServiceHasRoomForABurstWhileItsAgentIsAway(t *testing.T) {
 	t.Parallel()
 	stalls.build(t)
-	r, _ := startWithLimit(t, stalls.shimmed, "grow", 100<<20, 0, "OLD_AGENT=1")
-	r.awaitCheckpoints(2)
-	r.end("grow", syscall.SIGTERM)
-	r.replays(r.finish(), "grow")
+	r, _ := startWithLimit(t, stalls.shimmed, "input", 256<<20, 0)
+	r.awaitCheckpoints(1)
+	r.until("the agent to allocate ahead", func() bool { return r.ring().Allocated >= 24<<20 })
+	resume := r.stopAgent()
+	must(t, os.WriteFile(r.in("work/next"), nil, 0o600))
+	r.awaitText("input", "done")
+	resume()
+	r.end("input", syscall.SIGTERM)
+	if holes := r.finish().Holes; len(holes) > 0 {
+		t.Errorf("16 MiB of input to a ring of 64 MiB made the holes %v", holes)
+	}
 }
 
 func TestAProcessWithALimitDoesNotWaitForItsAgentAsItStarts(t *testing.T) {

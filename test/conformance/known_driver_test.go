@@ -4,7 +4,6 @@ package conformance
 
 import (
 	"os"
-	"syscall"
 	"testing"
 	"time"
 
@@ -12,21 +11,6 @@ import (
 
 	"reprise.dev/reprise/internal/shim/abi"
 )
-
-// O62-limited-ring-fills-early: only the agent can allocate the rest of the ring.
-func TestKnownIssueALimitedServiceHasLittleRingWhileItsAgentIsAway(t *testing.T) {
-	stalls.build(t)
-	r, _ := startWithLimit(t, stalls.shimmed, "input", 256<<20, 0)
-	r.awaitCheckpoints(1)
-	resume := r.stopAgent()
-	must(t, os.WriteFile(r.in("work/next"), nil, 0o600))
-	r.awaitText("input", "done")
-	resume()
-	r.end("input", syscall.SIGTERM)
-	if holes := r.finish().Holes; len(holes) > 0 {
-		t.Errorf("16 MiB of input to a ring of 64 MiB made the holes %v", holes)
-	}
-}
 
 // O35-child-holds-the-thread: the parent's one thread waits for the exec.
 func TestKnownIssueAChildsSlowExecHoldsUpEveryGoroutine(t *testing.T) {

@@ -58,7 +58,6 @@ func recordWithLimit(t *testing.T, program binary, limit, usage int64, env ...st
 	write(fmt.Sprintln(limit), "memory.max", "memory/memory.limit_in_bytes")
 	set(usage, 0)
 	const script = `#!/bin/sh
-[ -z "$OLD_AGENT" ] || rm "$REPRISE_HOST/allocator"
 exec unshare --mount sh -c 'mount --bind ../cgroup /sys/fs/cgroup && exec "$@"' sh "$PROGRAM" "$@"`
 	must(t, os.WriteFile(r.in("limited.txt"), []byte(script), 0o600))
 	// A file that we wrote may still be open in another test's fork, and could not then be run.

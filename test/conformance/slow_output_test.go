@@ -155,27 +155,6 @@ func TestARawWriteByAnotherDescriptorDuringSlowOutputIsAHole(t *testing.T) {
 	reprise(t, "replay", r.finish().Dir()).expect(t, 3, "could not wait for its turn")
 }
 
-// An agent of 0.3 would seal a death during a slow print, whatever the file held.
-func TestUnderAnOlderAgentOutputIsRecordedFirst(t *testing.T) {
-	t.Parallel()
-	r, c, release := holdOutput(t, "prints", "out")
-	page, err := os.OpenFile(filepath.Join(r.host, "host"), os.O_WRONLY, 0)
-	must(t, err)
-	defer page.Close()
-	_, err = page.WriteAt(make([]byte, 8), int64(unsafe.Offsetof(abi.Host{}.ChecksPrints)))
-	must(t, err)
-	must(t, os.WriteFile(r.in("work/print"), nil, 0o600))
-	r.waitUntil("it prints", func() bool { ring := r.ringOf(c.Process.Pid); return ring.Making != 0 || ring.Printing != 0 })
-	r.resumeCollector()
-	r.waitUntil("the agent takes the record", func() bool { ring := r.ringOf(c.Process.Pid); return ring.Taken != 0 || ring.Printing != 0 })
-	if r.ringOf(c.Process.Pid).Printing != 0 {
-		t.Error("the write has become a job")
-	}
-	release()
-	r.wait(0)
-	replay(t, r.finish().Dir())
-}
-
 // threadsWriting counts the threads of a process that are in a write to the file with some name.
 func threadsWriting(pid int, name string) (n int) {
 	calls, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/syscall", pid)) // the pattern is sound

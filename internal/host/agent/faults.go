@@ -46,9 +46,7 @@ func (a *agent) spreadFaults(ctx context.Context, dir *hostdir.Dir) {
 		hosts := bytes.Count(a.board.Read(board.Present)[a.Cluster], []byte("\n"))
 		if notices := receipts.next(p.turn(), hosts, a.clock.Now()); len(notices) > 0 {
 			time.AfterFunc(time.Until(p.confirmAt), func() {
-				for _, n := range notices { // one at a time, since a recorder of 0.5 refuses the second
-					_ = a.cluster.Post(ctx, n) // failing that, the command says that it did not reach us
-				}
+				_ = a.cluster.Post(ctx, notices...) // failing that, the command says that it did not reach us
 			})
 		}
 		obeyed.set(p.obeyed())

@@ -314,9 +314,9 @@ func (c *Collector) free() error {
 			continue
 		}
 		ring.Release(m.At)
-		ring.AllocateAhead(afterCrash)
 		binaries = append(binaries, ring.Binary)
 	}
+	c.dir.AllocateAhead(maps.Values(c.rings), afterCrash)
 	// A mark outlives its ring, or the next collector would take the ring for a new one.
 	maps.DeleteFunc(c.saved.Marks, func(id format.ProcessID, m mark) bool {
 		return c.rings[id] == nil && m.past(c.saved.Promised)

@@ -2,6 +2,7 @@ package collect
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -38,9 +39,7 @@ func (c *Collector) startLeaving() bool {
 func (c *Collector) allocateForAbsence() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, ring := range c.rings {
-		ring.AllocateAhead(afterStop)
-	}
+	c.dir.AllocateAhead(maps.Values(c.rings), afterStop)
 }
 
 func (c *Collector) hasLeft() bool {

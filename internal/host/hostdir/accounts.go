@@ -144,6 +144,7 @@ const minCharge = 256 << 10
 type charge struct {
 	watch    int      // or -1, if inotify was not to be had
 	bytes    int64    // no less than the agent has allocated and the file still holds
+	unasked  int64    // how many of those were the agent's own choice; they count only against a user's share
 	pending  int64    // the bytes that are being allocated
 	accounts []string // their names
 }
@@ -185,12 +186,29 @@ func (l *ledger) charge(fd int, size int64, accounts []account) (done func(), ok
 	}, true
 }
 
+// exempt notes that some bytes of a file were allocated unasked. The rings of many services under one limit
+// would otherwise use up the allowance that their images need.
+func (l *ledger) exempt(inode uint64, size int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if c := l.files[inode]; c != nil {
+		c.unasked = min(c.unasked+size, c.bytes)
+	}
+}
+
+func (c *charge) heldFor(a account) int64 {
+	if a.limit == 0 {
+		return c.bytes + c.pending
+	}
+	return c.bytes - min(c.unasked, c.bytes) + c.pending
+}
+
 func (l *ledger) fits(size int64, accounts []account) bool {
 	return !slices.ContainsFunc(accounts, func(a account) bool {
 		held := int64(0)
 		for _, c := range l.files {
 			if slices.Contains(c.accounts, a.name) {
-				held += max(c.bytes+c.pending, minCharge)
+				held += max(c.heldFor(a), minCharge)
 			}
 		}
 		return !a.allows(held, size, l.ringSize)

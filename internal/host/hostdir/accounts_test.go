@@ -30,7 +30,7 @@ func openPod(t *testing.T) pod {
 	p.write("sys/fs/cgroup/pod/memory.max", fmt.Sprintln(podLimit))
 	p.write("sys/fs/cgroup/other/memory.max", fmt.Sprintln(podLimit))
 	p.enter("/pod/a")
-	p.Dir = must.Get(Open("host", Config{Name: "a", Allocates: true, RingSize: abi.MinRingSize, root: p.root, Private: "pods"}))
+	p.Dir = must.Get(Open("host", Config{Name: "a", Allocates: true, RingSize: abi.MinRingSize, Root: p.root, Private: "pods"}))
 	t.Cleanup(func() { must.Do(t, p.Close()) })
 	return p
 }
@@ -57,6 +57,27 @@ func (p pod) create(name string) *os.File {
 	f := must.Get(os.Create(filepath.Join("host", processesFolder, name)))
 	p.t.Cleanup(func() { _ = f.Close() }) // the test may have closed it
 	return f
+}
+
+func TestRingsThatAreAllocatedAheadLeaveACgroupItsAllowance(t *testing.T) {
+	p := openPod(t)
+	ring := p.create("ring")
+	var first abi.Allocation
+	first.Add(0, abi.RingBlock)
+	allocatedAfter(t, int(ring.Fd()), first)
+	var ahead []abi.Span
+	for at := uint64(abi.RingBlock); at < uint64(account{limit: podLimit}.allowance(abi.MinRingSize)/2+1<<20); at += abi.RingBlock {
+		ahead = append(ahead, abi.Span{Start: at, End: at + abi.RingBlock})
+	}
+	if !p.allocator.allocateUnasked(int(ring.Fd()), ahead) {
+		t.Fatal("nothing was allocated ahead")
+	}
+	if !p.take(p.create("image")) {
+		t.Error("an image was refused")
+	}
+	if p.take(p.create("second")) {
+		t.Error("a second image was granted")
+	}
 }
 
 func TestACgroupHasNoMoreAllocatedThanItsAllowance(t *testing.T) {

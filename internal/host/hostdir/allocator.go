@@ -63,7 +63,7 @@ func startAllocator(path string, c Config) (*allocator, error) {
 	if err := os.Chmod(file, 0o660); err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
-	a := &allocator{listener: listener, places: places{host: path, private: c.Private}, root: cmp.Or(c.root, "/")}
+	a := &allocator{listener: listener, places: places{host: path, private: c.Private}, root: cmp.Or(c.Root, "/")}
 	a.ledger = ledger{places: a.places, ringSize: int64(c.RingSize), events: -1, files: map[uint64]*charge{}}
 	for range allocatorWorkers {
 		go a.serve()

@@ -81,7 +81,7 @@ type Config struct {
 	// Monotonic, if not nil, stands in for CLOCK_MONOTONIC, in µs.
 	Monotonic func() int64
 
-	root string // where a test has made up the /proc and /sys of the allocator's callers
+	Root string // where a test has made up the /proc and /sys of the allocator's callers
 }
 
 func (c Config) withDefaults() Config {

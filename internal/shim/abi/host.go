@@ -15,7 +15,7 @@ package abi
 //	unrecorded, touched      see UnrecordedFile
 //	allocator                see AllocatorFile
 //	processes/ID.ring        a Ring, then the ring's bytes; ID is 16 hex digits
-//	processes/ID.SEQ.part    the image of checkpoint SEQ (decimal) being written
+//	processes/ID.SEQ.part    the image of checkpoint SEQ (decimal) being written; or a LostImage
 //	processes/ID.SEQ.image   the same once complete; the agent removes it
 //	processes/ID.DRAFT.part  an image that is being copied ahead of its checkpoint; see Draft
 //	binaries/NAME            a copy of a service's binary, as named by Ring.Binary
@@ -136,7 +136,7 @@ type Host struct {
 	SightedUser uint64
 	_           uint64 // agents of 0.7 and before use this
 
-	// ChecksPrints is above Floor while the agent is one that checks Ring.Slow. One of 0.3 raises only Floor.
+	// ChecksPrints is kept above Floor. Services built by 0.8 and earlier make no SlowPrint otherwise.
 	ChecksPrints int64
 
 	// Mode is the least for every process, whatever its Ring says.

@@ -13,7 +13,7 @@ func (d *logLayer) burstRoom() uint64 {
 	if h.BurstSize <= h.RingSize || h.BurstSize%abi.RingBlock != 0 || kernel.Limit(kernel.LimitFileSize) < abi.RingHeader+h.BurstSize+abi.CacheSize {
 		return 0
 	}
-	if uint64(d.memoryBudget(0).Limit/ownShare) < h.RingSize {
+	if uint64(kernel.MemoryBudget(0).Limit/ownShare) < h.RingSize {
 		return 0
 	}
 	return h.BurstSize - h.RingSize

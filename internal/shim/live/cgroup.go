@@ -34,27 +34,16 @@ type budget struct {
 // openBudget is called well before the first event, so that a burst of input at start-up finds room in the ring.
 func (d *logLayer) openBudget() {
 	d.budget.mayAsk = kernel.Survives(kernel.SysSocket, kernel.SysConnect, kernel.SysSendmsg)
-	if d.log.setAllowance(d.memoryBudget(0)); d.log.limited() {
+	if d.log.setAllowance(kernel.MemoryBudget(0)); d.log.limited() {
 		d.allocateRing()
 	}
-}
-
-// memoryBudget has no limit to take shares of, if the folder is that of an agent of 0.2. That one will
-// never allocate, so the process goes by what is spare, as it did then. A later agent's socket outlasts it.
-func (d *logLayer) memoryBudget(enough int64) kernel.Budget {
-	memory := kernel.MemoryBudget(enough)
-	var socket kernel.Text
-	if socket.Add(abi.AllocatorFile); !socket.Exists(d.folder) {
-		memory.Limit = 1 << 62
-	}
-	return memory
 }
 
 // planImage sets the budget for an image of a size, and reports whether one can be taken now.
 func (d *logLayer) planImage(size int64) bool {
 	const ample = 16 // with so many times its size to spare, a process is nowhere near its limit
 	b, k := &d.budget, &d.checkpoints
-	memory := d.memoryBudget(ample * size * backlog)
+	memory := kernel.MemoryBudget(ample * size * backlog)
 	d.log.setAllowance(memory)
 	b.own = min(memory.Limit/ownShare, memory.Spare/2)
 	if !k.taken {

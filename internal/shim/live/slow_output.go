@@ -111,7 +111,7 @@ func (d *fileLayer) awaitJob(n int64) {
 // printGuarded records a write to a file and makes it, while the standby watches. If the write blocks, its
 // record is amended to Pending. It reports false, and does nothing, if the asker cannot wait for a job.
 func (d *fileLayer) printGuarded(x *exchange) bool {
-	if !agentChecksPrints() || ring().Slow[d.streamOf(x.record.FD)].Started != 0 {
+	if ring().Slow[d.streamOf(x.record.FD)].Started != 0 {
 		return false
 	}
 	n, ok := d.loadGuarded(x)
@@ -126,12 +126,6 @@ func (d *fileLayer) printGuarded(x *exchange) bool {
 		d.settleJob(x, n)
 	}
 	return true
-}
-
-// agentChecksPrints reports whether the agent would notice a death during a slow print. If not, there must be none.
-func agentChecksPrints() bool {
-	floor := load(&host().Floor) // the agent stores this last
-	return load(&host().ChecksPrints) > floor
 }
 
 // amendPrint is amendToJob for a write of output to a file.
