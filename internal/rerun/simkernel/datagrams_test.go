@@ -128,3 +128,13 @@ func TestTheCopyOfADatagramNamesItsSender(t *testing.T) {
 		t.Errorf("the reads are %+v and %+v", first, second)
 	}
 }
+
+func TestADelayedDatagramLetsThoseBehindItPass(t *testing.T) {
+	p.leave(0, "")
+	s := &socket{owner: p, kind: abi.Datagrams, inbox: []*frame{{bytes: []byte("x"), process: 7, seq: 1}, {bytes: []byte("y"), process: 7, seq: 2}}}
+	read := question(unix.SYS_READ, p.add(s), "a buffer")
+	s.faultRead(read, &abi.Record{Time: ms}, &abi.Rule{Kind: abi.Delay, By: 50 * ms, Until: 1 << 62})
+	if first, early, second := p.model(ms, read), p.model(2*ms, read), p.model(60*ms, read); first.Sent != 2 || early.Result > 0 || second.Sent != 1 {
+		t.Errorf("the reads are %+v, %+v and %+v", first, early, second)
+	}
+}

@@ -245,6 +245,8 @@ func (s *socket) faultRead(q *Question, r *abi.Record, rule *abi.Rule) bool {
 	r.Peer, s.told, f.judged = f.process, false, true
 
 	switch {
+	case rule.Kind == abi.Delay && s.kind == abi.Datagrams:
+		s.hold(f, f.at+faultmatch.Hold(rule, f.at))
 	case rule.Kind == abi.Delay:
 		f.held = f.at + faultmatch.Hold(rule, f.at)
 	case rule.Kind == abi.Duplicate:

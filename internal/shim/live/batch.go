@@ -8,64 +8,93 @@ import (
 // A batch is the bytes of an outside stream that were last judged. The kernel does not say where the peer's writes
 // end, so what was seen to come together counts as one arrival, however many reads take it.
 type batch struct {
-	left    int32 // bytes that have yet to be read
-	waiting int32 // how many of behind are in use
-	behind  [16]burst
+	left        int32 // bytes that have yet to be read
+	behind      int32 // the bytes of the bursts that wait behind those
+	first, last int32 // the numbers of those bursts, or 0
 }
 
 // A burst is some bytes that came behind a batch, and will be a batch in their turn.
 type burst struct {
-	size        int32
-	first, last int64 // when they came, in the fleet's time
+	size, next  int32
+	began, came int64 // when its first and its last bytes came, in the fleet's time
+}
+
+// bursts are those of all streams. Number 0 is not used.
+type bursts struct {
+	count, free int32
+	all         [1 << 18]burst
+}
+
+// take returns the number of an unused burst, or 0.
+func (t *bursts) take() (n int32) {
+	if n = t.free; n != 0 {
+		t.free = t.all[n].next
+	} else if int(t.count) < len(t.all)-1 {
+		t.count++
+		n = t.count
+	}
+	return n
 }
 
 // beginBatch makes a batch of the next arrival in s, and returns when that came, if it was before now.
 func (s *socket) beginBatch(now int64) (arrived int64) {
 	b := &s.batch
-	if b.waiting == 0 {
+	if b.first == 0 {
 		b.left = s.queued()
 		return now
 	}
-	b.left, arrived = b.behind[0].size, b.behind[0].last
-	b.remove(0)
+	first := &theFlows().bursts.all[b.first]
+	b.left, arrived = first.size, first.came
+	b.dropFirst()
 	return arrived
 }
 
-func (b *batch) remove(i int32) {
-	for b.waiting--; i < b.waiting; i++ {
-		b.behind[i] = b.behind[i+1]
+func (b *batch) dropFirst() {
+	t, n := &theFlows().bursts, b.first
+	b.behind, b.first = b.behind-t.all[n].size, t.all[n].next
+	t.all[n].next, t.free = t.free, n
+}
+
+func (b *batch) dropBursts() {
+	for b.first != 0 {
+		b.dropFirst()
 	}
 }
 
-// add notes a burst. If there is no room, it first joins the two neighbours that span the least time.
-// The earlier of those is then held until the later is due, so a delay may run over, and never falls short.
+func (b *batch) clear() {
+	b.dropBursts()
+	b.left = 0
+}
+
+// add notes some bytes that have just come. They join the last burst if that began a small part of the longest wait ago, which
+// bounds the bursts of a stream. Its earlier bytes are then held until these are due, so a delay may run over by that part.
 func (b *batch) add(size int32, now int64) {
-	if int(b.waiting) == len(b.behind) {
-		best := int32(0)
-		for i := int32(1); i+1 < b.waiting; i++ {
-			if b.behind[i+1].last-b.behind[i].first < b.behind[best+1].last-b.behind[best].first {
-				best = i
-			}
-		}
-		b.behind[best].size += b.behind[best+1].size
-		b.behind[best].last = b.behind[best+1].last
-		b.remove(best + 1)
+	const part = 256
+	t, n := &theFlows().bursts, int32(0)
+	if b.first == 0 || now-t.all[b.last].began >= (now-t.all[b.first].began)/part {
+		n = t.take()
 	}
-	b.behind[b.waiting] = burst{size, now, now}
-	b.waiting++
+	switch {
+	case n == 0 && b.first == 0:
+		return
+	case n == 0:
+		t.all[b.last].size += size
+		t.all[b.last].came = now
+	case b.first == 0:
+		t.all[n], b.first, b.last = burst{size: size, began: now, came: now}, n, n
+	default:
+		t.all[n], t.all[b.last].next, b.last = burst{size: size, began: now, came: now}, n, n
+	}
+	b.behind += size
 }
 
 // noticeBatch notes when bytes come behind a batch, so that their own delay counts from then.
 func (d *netLayer) noticeBatch(s *socket, bits abi.Wakeup) {
 	b := &s.batch
-	if bits&abi.Readable == 0 || b.left == 0 && b.waiting == 0 {
+	if bits&abi.Readable == 0 || b.left == 0 && b.first == 0 {
 		return
 	}
-	size := s.queued() - b.left
-	for i := range b.waiting {
-		size -= b.behind[i].size
-	}
-	if size > 0 {
+	if size := s.queued() - b.left - b.behind; size > 0 {
 		b.add(size, d.clock.fleet())
 	}
 }
@@ -84,7 +113,7 @@ func (d *netLayer) passJudged(x *exchange) {
 		return
 	}
 	if b := &s.batch; x.record.Result > int64(b.left) || x.record.Flags&abi.Dry != 0 {
-		b.left, b.waiting = 0, 0
+		b.clear()
 	} else {
 		b.left -= int32(x.record.Result)
 	}

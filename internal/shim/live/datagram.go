@@ -272,7 +272,7 @@ func (d *netLayer) peekDatagram(s *socket) (p peeked) {
 }
 
 func (d *netLayer) readDatagram(x *exchange, s *socket) {
-	r, t := &x.record, theFlows()
+	r := &x.record
 	if s.unlisted {
 		d.listAgain(s)
 	}
@@ -296,6 +296,21 @@ func (d *netLayer) readDatagram(x *exchange, s *socket) {
 	if d.run(x); r.Result < 0 {
 		return
 	}
+	if hadTag := d.nameDatagram(x, s, &p, isCopy); !hadTag {
+		s.nameUnaskedSource(x, &p.source)
+	}
+}
+
+// nameUnaskedSource records where an untagged datagram came from, if the service did not ask.
+func (s *socket) nameUnaskedSource(x *exchange, source *address) {
+	if r := &x.record; r.Result > 0 && r.Peer == 0 && x.pieces.size == 0 && s.target.size == 0 {
+		namePeer(r, source)
+	}
+}
+
+// nameDatagram makes a Read of the datagram that x has taken, and names its write if it can.
+func (d *netLayer) nameDatagram(x *exchange, s *socket, p *peeked, isCopy bool) (hadTag bool) {
+	r, t := &x.record, theFlows()
 	// If another process shares the socket, what was read may not be what was peeked.
 	payload := x.payload.bytes()
 	if p.tag == 0 || int64(len(payload)) != min(p.size, int64(x.shape.Room)) || string(payload) != string(t.peeked[:len(payload)]) {
@@ -309,14 +324,11 @@ func (d *netLayer) readDatagram(x *exchange, s *socket) {
 			r.Flags |= abi.Unlinked
 			d.followLead()
 		}
-		if r.Result > 0 && r.Peer == 0 && x.pieces.size == 0 && s.target.size == 0 { // the service did not ask for its source
-			namePeer(r, &p.source)
-		}
-		return
+		return false
 	}
 	a := &t.arrivals[p.tag]
 	switch {
-	case r.Result > 0 && !d.namesWrite(s, &p):
+	case r.Result > 0 && !d.namesWrite(s, p):
 		r.Kind, r.Flags = abi.Read, r.Flags|abi.Kept|abi.Unlinked
 	case p.mixed:
 		r.Kind, r.Flags = abi.Read, r.Flags|abi.Kept|abi.Unlinked
@@ -337,6 +349,7 @@ func (d *netLayer) readDatagram(x *exchange, s *socket) {
 	if flagsOf(x)&kernel.MsgPeek == 0 {
 		s.inbound().consume(p.tag)
 	}
+	return true
 }
 
 // noteDrained is told that a read has found no datagram.

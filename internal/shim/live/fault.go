@@ -172,6 +172,9 @@ func (d *netLayer) faultDelivery(x *exchange, s *socket, from *faultmatch.Party)
 // faultRead applies the plan to what a read would take, and reports whether it has answered.
 func (d *netLayer) faultRead(x *exchange, s *socket) bool {
 	r, now := &x.record, d.clock.fleet()
+	if d.readDelayed(x, s) {
+		return true
+	}
 	if s.judged != 0 {
 		if now >= s.judged || s.polled && !s.watched() && !s.loop.mayMute() {
 			s.judged = 0
@@ -191,7 +194,7 @@ func (d *netLayer) faultRead(x *exchange, s *socket) bool {
 		}
 	}
 	if next != newWrite {
-		s.batch.waiting = 0
+		s.batch.dropBursts()
 		return next != restOfWrite && d.answerEmpty(x, s, next)
 	}
 	from, form := partyOf(&hello), faultmatch.FormOf(r, s.kind == datagram)
@@ -223,8 +226,9 @@ func (d *netLayer) faultRead(x *exchange, s *socket) bool {
 	case rule.Kind == abi.Delay:
 		// The fleet's time may gain a thousandth, in steps of up to 110 µs, and a delay may not fall short.
 		hold := faultmatch.Hold(rule, arrived)
-		s.judged = arrived + hold + hold/900 + 120
-		wake = s.judged
+		if due := arrived + hold + hold/900 + 120; !d.setAside(s, due) {
+			s.judged, wake = due, due
+		}
 	case rule.Kind == abi.Duplicate:
 		s.copies, s.copiesFrom = 2, hello.Process
 	case rule.Kind == abi.Pause:
@@ -233,7 +237,8 @@ func (d *netLayer) faultRead(x *exchange, s *socket) bool {
 	case s.kind == datagram:
 		s.discard(d.peekDatagram(s).tag)
 	case rule.Kind == abi.Partition:
-		wake, s.batch = rule.Until, batch{} // each read is judged again
+		wake = rule.Until
+		s.batch.clear() // each read is judged again
 	default:
 		d.reset(s)
 		r.Result = -kernel.ECONNRESET

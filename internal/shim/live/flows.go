@@ -121,6 +121,8 @@ type flows struct {
 	senders            [1 << 11][4]sender
 	arrivals           [1 << 18]arrival
 	peeked             [1 << 16]byte
+	bursts             bursts
+	delayed            uintptr                             // the bytes that delayed datagrams take
 	all                [2*maxSockets + spareFlows + 1]flow // only its start is mapped; see sockets.grow
 }
 

@@ -10,25 +10,13 @@ import (
 )
 
 // See journal/bugs/O39-delay-holds-other-datagrams.md.
-func TestKnownIssueADelayedDatagramHoldsThoseBehindIt(t *testing.T) {
-	f := newFaulted(t, syscall.SOCK_DGRAM, abi.Rule{Kind: abi.Delay, By: 1e6, Nth: 1})
+func TestKnownIssueADelayedDatagramHoldsThoseBehindItUnderAnOwnEpoll(t *testing.T) {
+	f := newFaulted(t, syscall.SOCK_DGRAM, abi.Rule{Kind: abi.Delay, By: 3600e6, Nth: 1})
+	f.socket.polled = true
 	f.send("delayed")
-	f.judge()
 	f.send("spared")
-	if _, passes := f.judge(); !passes {
+	if fault, second := f.read(), f.read(); fault != "" || second != "spared" {
 		t.Error("the second datagram cannot be read, though the fault names only the first")
-	}
-}
-
-// See journal/bugs/O39-delay-runs-over-on-an-outside-stream.md.
-func TestKnownIssueADelayRunsOverOnABusyOutsideStream(t *testing.T) {
-	const apart = 50_000
-	s := new(socket)
-	for i := range int64(20) {
-		s.batch.add(1, i*apart)
-	}
-	if arrived := s.beginBatch(20 * apart); arrived != 0 {
-		t.Errorf("the first write's delay counts from %d µs after it came", arrived)
 	}
 }
 

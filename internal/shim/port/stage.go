@@ -155,6 +155,57 @@ func (st *Stage) Run() int64 {
 	return kernel.Pass(st.Nr, a[0], a[1], a[2], a[3], a[4], a[5])
 }
 
+// Receive does what Run would for a staged read, if the kernel had this datagram next.
+func (st *Stage) Receive(s *Shape, payload, source, control []byte) int64 {
+	taken := copy(st.payload(s.Room), payload)
+	var name, nameLen, flags uintptr
+	switch st.Nr {
+	case kernel.SysRecvfrom:
+		flags, name, nameLen = st.Args[3], st.Args[4], st.Args[5]
+	case kernel.SysRecvmsg:
+		flags, name, nameLen = st.Args[2], st.Msg.Name, kernel.Addr(&st.Msg.NameLen)
+		const closeOnExec = 0x40000000 // MSG_CMSG_CLOEXEC, which Linux gives back
+		st.Msg.Flags = uint32(flags & closeOnExec)
+		if taken < len(payload) {
+			st.Msg.Flags |= kernel.MsgTruncated
+		}
+		st.receiveControl(control)
+	}
+	if name != 0 && nameLen != 0 {
+		room := kernel.At[uint32](nameLen)
+		copy(kernel.Bytes(name, uintptr(*room)), source)
+		*room = uint32(len(source))
+	}
+	if flags&kernel.MsgTruncated != 0 {
+		return int64(len(payload))
+	}
+	return int64(taken)
+}
+
+// receiveControl copies control messages as Linux does: the last may be cut short, if there is room for its header.
+func (st *Stage) receiveControl(control []byte) {
+	const header = 16
+	m := &st.Msg
+	room := m.ControlLen
+	if m.ControlLen = 0; m.Control == 0 {
+		room = 0
+	}
+	for len(control) >= header {
+		size, left := *kernel.At[uintptr](kernel.Base(control)), room-m.ControlLen
+		if left < size {
+			m.Flags |= kernel.MsgControlTruncated
+		}
+		if left < header {
+			return
+		}
+		to, padded := m.Control+m.ControlLen, (size+7)&^7
+		copy(kernel.Bytes(to, min(size, left)), control)
+		*kernel.At[uintptr](to) = min(size, left)
+		m.ControlLen += min(padded, left)
+		control = control[min(padded, uintptr(len(control))):]
+	}
+}
+
 // Taken is the payload that the staged call brought in, given its result.
 func (st *Stage) Taken(s *Shape, result int64) []byte {
 	if s.Traits&Takes == 0 || result <= 0 {
