@@ -19,6 +19,8 @@ const (
 	httpStream  = 1 << 63
 	http2Stream = 1 << 32
 	statusPlace = math.MaxUint32
+
+	firstHTTP1Stream = 2
 )
 
 // findCrossed is find for the other names of the message m of r, from the time of r.

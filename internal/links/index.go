@@ -142,15 +142,18 @@ func (x index) add(name Name, o occurrence) {
 // find looks for one end of a message in a process's log, from one time to another, which may be the earlier.
 func (t *Table) find(p *window.Process, d direction, name Name, from, to int64) (occurrence, bool) {
 	for at := range t.parts(p, from, to) {
-		x := t.indexes.get(indexID{at.segment, at.number, d}, func() (index, int) {
-			x := t.index(at, d)
-			return x, len(x)
-		})
-		if o, found := x[name]; found {
+		if o, found := t.indexOf(at, d)[name]; found {
 			return o, true
 		}
 	}
 	return occurrence{}, false
+}
+
+func (t *Table) indexOf(at part, d direction) index {
+	return t.indexes.get(indexID{at.segment, at.number, d}, func() (index, int) {
+		x := t.index(at, d)
+		return x, len(x)
+	})
 }
 
 func (t *Table) index(at part, d direction) index {
@@ -171,10 +174,11 @@ func (t *Table) index(at part, d direction) index {
 }
 
 func (t *Table) indexSends(at part) index {
-	x := index{}
+	x, stops := index{}, stopFinder{}
 	sends := t.Sends(at.segment, func(s Send) { x.add(s.Name, occurrence{seq: s.Seq, time: s.Time}) })
 	for c := at.records(t.window); c.Next(); {
 		sends.Take(&c.Record)
+		stops.take(t, at.segment, &c.Record, x)
 	}
 	return x
 }

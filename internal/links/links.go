@@ -69,10 +69,15 @@ func (t *Table) Sender(s *window.Segment, r *abi.Record) (Link, bool) {
 	if !isSought || sender == nil {
 		return Link{}, false
 	}
-	return q.Resolve(func(name Name, from, to int64) (Send, bool) {
-		send, found := t.find(sender, outgoing, name, from, to)
+	var send occurrence
+	l, linked := q.Resolve(func(name Name, from, to int64) (_ Send, found bool) {
+		send, found = t.find(sender, outgoing, name, from, to)
 		return Send{name, send.seq, send.time}, found
 	})
+	if !linked || t.mayCrossChannels(t.messageOf(s, r), sender, send.time, s.Process, r.Time) {
+		return Link{}, false
+	}
+	return l, true
 }
 
 // Cause is Sender for the links from which happened-before follows: those of reads, and of messages that had a tag
@@ -119,7 +124,7 @@ func (t *Table) Deliveries(s *window.Segment, r *abi.Record) []Link {
 		if !found {
 			at, found = t.findCrossed(p, incoming, m, r, r.Time+Reach)
 		}
-		if found && at.time > r.Time {
+		if found && at.time > r.Time && !t.mayCrossChannels(m, s.Process, r.Time, p, at.time) {
 			return []Link{{id, at.seq, at.evidence}}
 		}
 	}

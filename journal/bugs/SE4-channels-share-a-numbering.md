@@ -13,4 +13,10 @@ Numbering all channels with one counter would not do: the two ends see them in d
 
 **Test.** `TestUnwrap` in `internal/shim/rpc`, and "the channels of one connection are not numbered alike" in `TestRPCHooks`.
 
-**Cost.** Such calls are not named, so a fault cannot choose them by method. One case is left, where the session is hidden from reflection: if a second channel's request overtakes the first's before the server has seen both channels, and has the same method and path, that one exchange can be linked falsely.
+**Cost.** Such calls are not named, so a fault cannot choose them by method.
+
+**The first exchange.** If the session is hidden from reflection, each end takes its first channel for the whole connection. A second channel's request could overtake the first's, and with the same method and path it was linked to that one's send, and its reply to that one's delivery.
+The client's log shows when it stopped naming, since its writes then lose the flag `Carrier`. So package `links` leaves a connection's first exchanges unlinked if such a write came between the request's send and the server's event (`links/channels.go`).
+Three ways inside the service were thought through and dropped. Ending the tags fails where `pairing` joins the ends afterwards. A marker in the second channel's header cannot go to a public or listed peer. Noticing a goroutine that reads the socket for others takes cmux for a multiplexer, and misses one whose channels read in turn.
+**Test.** `TestAFirstExchangeIsNotLinkedIfAnotherChannelMayHaveOvertakenIt` in `internal/links`.
+**Cost.** One more look in the client's index for the first HTTP/1 exchange of a connection, and its first 128 of HTTP/2.

@@ -130,6 +130,8 @@ func TestTheCopyOfADatagramNamesItsSender(t *testing.T) {
 }
 
 func TestADelayedDatagramLetsThoseBehindItPass(t *testing.T) {
+	_, ps := changed(lifeOf("a", "h"))
+	p := ps[0]
 	p.leave(0, "")
 	s := &socket{owner: p, kind: abi.Datagrams, inbox: []*frame{{bytes: []byte("x"), process: 7, seq: 1}, {bytes: []byte("y"), process: 7, seq: 2}}}
 	read := question(unix.SYS_READ, p.add(s), "a buffer")
