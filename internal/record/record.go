@@ -3,6 +3,7 @@
 package record
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -155,6 +156,7 @@ func Run(cmd *exec.Cmd, o Options) (result Result, err error) {
 			result.Manifest.Holes = append(result.Manifest.Holes, h)
 		}
 	}
+	divide(result.Manifest, cmp.Or(o.CheckpointEvery, time.Minute))
 	if result.Bytes, err = w.Finish(result.Manifest); err != nil {
 		return result, err
 	}
@@ -257,6 +259,12 @@ func drain(collector *collect.Collector, w *window.Writer, pid int) (int64, erro
 		}
 		time.Sleep(10 * time.Millisecond)
 	}
+}
+
+// divide has a long recording ordered by slices, as a pull is, so that its messages are not all held at once.
+func divide(m *window.Manifest, epoch time.Duration) {
+	round := epoch/10 + 250*time.Millisecond // twice the stagger of its checkpoints, and the time that one takes
+	m.Choose(window.Choice{Seams: window.SeamsAfterRounds(time.Minute, epoch, round.Microseconds())})
 }
 
 // plan returns the manifest of the recording, from one of the command's checkpoints on.

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,6 +27,11 @@ import (
 // Seams says where they fall: at Offset after each multiple of Every, in µs. The zero value has none.
 // Offset should be SeamLookBack after a round of checkpoints has ended, so that a slice reads only one epoch's segments whole.
 type Seams struct{ Every, Offset int64 }
+
+// SeamsAfterRounds returns seams that are whole epochs and at least some time apart, given how long a round of checkpoints takes in µs.
+func SeamsAfterRounds(apart, epoch time.Duration, round int64) Seams {
+	return Seams{Every: ((apart + epoch - 1) / epoch * epoch).Microseconds(), Offset: round + SeamLookBack}
+}
 
 const (
 	// SeamLookBack is how long before a slice its logs hold every event, in µs. Stamps that rise by more near a seam undo it.

@@ -230,6 +230,9 @@ func (b *Builder) Finish(m *window.Manifest) *window.Window {
 	return Open(b.t, b.dir)
 }
 
+// Writer returns the one that Finish would use, for a test that measures it.
+func (b *Builder) Writer() *window.Writer { return b.writer }
+
 // Open opens a window, or fails the test.
 func Open(t testing.TB, dir string) *window.Window {
 	t.Helper()
