@@ -1,6 +1,6 @@
 # KB7: an image was lost, and nothing said why
 
-State: partly fixed
+State: fixed
 
 **Found by** a replay of an overloaded run, in which 4 of 600 processes lacked an epoch's image.
 **How it showed.** Two epochs were joined, and the replay took twice the memory. No event was lost. A process's second segment has since been made to wait for its first, so the memory is that of one.
@@ -8,4 +8,4 @@ State: partly fixed
 **Fix.** A writer that gives up empties its part file and leaves the cause there (`abi.LostImage`): no fork, no copy of the binary, no allocation from the agent, or no room. A part with no cause had its writer killed. The agent stores that in the summary, in the image's place, and logs it. So a joined epoch with no such line was only late.
 **Test.** `TestALostImageHasTheCauseThatItsWriterLeft` in `internal/host/hostdir`; `TestAWriterThatGivesUpLeavesTheCause` in `internal/shim/live`.
 **Cost.** One page for each lost image, until the agent has read it.
-**Left.** The loss itself has not been seen again.
+**Not known.** That run's loss has not been seen again, so it stays among the known issues.

@@ -5,6 +5,6 @@ package conformance
 import "testing"
 
 // N-mapped-change-is-read-before-it-is-seen
-func TestKnownIssueAChangeToAMappedFileIsReadBeforeAnyInput(t *testing.T) {
-	tryProbes(t, probe{name: "mapped-before-any-input", fallback: "mapping"})
+func TestKnownIssueAChangeToOneOfManyMappedFilesIsReadBeforeAnyInput(t *testing.T) {
+	tryProbes(t, probe{name: "mapped-before-any-input", env: "OTHERS=four", fallback: "mapping"})
 }

@@ -186,6 +186,10 @@ func TestAMappedFileThatOthersCouldStoreToUnseenIsNotExact(t *testing.T) {
 	)
 }
 
+func TestAChangeToAMappedFileIsSeenBeforeTheNextEvent(t *testing.T) {
+	tryProbes(t, probe{name: "mapped-before-any-input", fallback: "mapping"})
+}
+
 func TestAWritableMappingIsExact(t *testing.T) {
 	tryProbes(t, probe{name: "writable-alone"}, probe{name: "writable-sent-whole"}, probe{name: "writable-grown"},
 		probe{name: "writable-onto-itself", fallback: "could not be followed"},

@@ -7,7 +7,8 @@ import (
 	"reprise.dev/reprise/internal/shim/port"
 )
 
-// writers watches for other processes that change a mapped file, at each poll and after each input. While a file
+// writers watches for other processes that change a mapped file, at each poll and after each input, and if there
+// are few such files, before each event. While a file
 // is doubted, the process is at the messages level.
 //
 // Fanotify reports writes, and says whose they are. The file's time of modification also shows stores through a
@@ -176,6 +177,16 @@ func (d *fileLayer) lookForWriters() {
 	}
 	d.reviewGiven()
 	d.readOpens(0)
+}
+
+// lookBeforeEvent comes before each question is recorded, since the process may have read a change since the last. Linux sets a
+// file's time, and reports its opening, before any of its pages changes. With more files, that would take too long.
+func (d *fileLayer) lookBeforeEvent() {
+	const few = 4
+	if count := d.writers.count; count > 0 && count <= few && !d.log.messages && !d.log.lost {
+		d.lookForWriters()
+		d.checkWriters()
+	}
 }
 
 // check notes a change of a file's time, unless this process may be making it.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -134,6 +135,11 @@ func writableGrown() {
 
 // mappedBeforeAnyInput prints another process's change, of which it knows only by watching the page.
 func mappedBeforeAnyInput() {
+	for i := range len(os.Getenv("OTHERS")) {
+		name := fmt.Sprint("other-", i)
+		Check(os.WriteFile(name, []byte("other"), 0o600))
+		Must(unix.Mmap(Must(unix.Open(name, unix.O_RDONLY, 0)), 0, page, unix.PROT_READ, unix.MAP_SHARED))
+	}
 	_, price := lockAndMap()
 	say(string(price)) // the first write to a descriptor comes with an fstat, which is input
 	writer := exec.Command("sh", "-c", "read order; sleep 0.05; printf 2 1<> table")
