@@ -84,13 +84,17 @@ func (a *agent) followPins(ctx context.Context) {
 }
 
 func (a *agent) cacheFigures(sheet *metrics.Sheet) {
-	counts, size, oldest := a.cache.Figures()
+	counts, extent := a.cache.Figures()
 	latest := a.sink.last()
-	sheet.Gauge("agent_cache_bytes", "What the payload cache holds.", float64(size))
+	sheet.Gauge("agent_cache_bytes", "What the payload cache holds.", float64(extent.Bytes))
 	sheet.Gauge("agent_cache_limit_bytes", "What it may hold.", float64(a.Config.CacheSize))
-	if oldest != 0 && latest != nil {
-		sheet.Gauge("agent_cache_reach_seconds", "How far back it reaches, apart from pins.", (time.Duration(latest.Time-oldest) * time.Microsecond).Seconds())
+	reach := func(name, help string, oldest int64) {
+		if oldest != 0 && latest != nil {
+			sheet.Gauge(name, help, (time.Duration(latest.Time-oldest) * time.Microsecond).Seconds())
+		}
 	}
+	reach("agent_cache_reach_seconds", "How far back it can be searched, apart from pins.", extent.Searchable)
+	reach("agent_cache_replay_reach_seconds", "How far back it has what a process needs to replay alone, apart from pins.", extent.Replayable)
 	sheet.Counter("agent_cache_frames", "Runs of events that were cached.", counts.Frames)
 	sheet.Counter("agent_cache_written_bytes", "Their size.", counts.Bytes)
 	sheet.Counter("agent_cache_missed", "Runs that were not cached. Questions about them take longer.", counts.Missed)

@@ -120,8 +120,12 @@ func (c *Cache) encrypt(frame *format.Frame, e entry) ([]queued, error) {
 	if cap(small.Records) <= maxBuffer {
 		c.records = small.Records
 	}
-	if err != nil || !needed || 2*len(small.Records) > len(frame.Records) {
+	if err != nil || !needed {
 		return []queued{whole}, err
+	}
+	if 2*len(small.Records) > len(frame.Records) {
+		whole.Kind = neededFrame
+		return []queued{whole}, nil
 	}
 	small.Whole, e.Kind = whole.Name, smallFrame
 	second, err := c.encryptOne(&small, e)
@@ -154,7 +158,7 @@ func (c *Cache) enqueue(group ...queued) bool {
 		size += entrySize + len(q.body)
 	}
 	fits := c.queued+size <= maxQueued
-	if group[0].Kind == missedFrame || !fits && group[0].Kind == wholeFrame {
+	if group[0].Kind == missedFrame || !fits && group[0].Kind.isWhole() {
 		c.counts.Missed++
 	}
 	if !fits {
@@ -207,7 +211,7 @@ func (c *Cache) write() error {
 	defer c.mu.Unlock()
 	c.queued -= size
 	for _, q := range batch {
-		if err != nil && q.Kind == wholeFrame {
+		if err != nil && q.Kind.isWhole() {
 			c.counts.Missed++
 		}
 	}
@@ -230,10 +234,10 @@ func (c *Cache) noteDamaged(frames int) {
 	c.counts.Damaged += int64(frames)
 }
 
-// Figures returns the counts, the cache's size, and the time of its oldest frame, or 0.
-func (c *Cache) Figures() (counts Counts, size, oldest int64) {
-	size, oldest = c.files.extent()
+// Figures returns what the cache has done, and what it holds.
+func (c *Cache) Figures() (Counts, Extent) {
+	extent := c.files.extent()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.counts, size, oldest
+	return c.counts, extent
 }

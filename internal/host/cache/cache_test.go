@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -232,6 +233,40 @@ func TestTheOldestFramesGoFirstEvenAfterARestart(t *testing.T) {
 	if files := must.Get(os.ReadDir(h.Dir)); len(files) != 2 {
 		t.Errorf("these files are left: %v", files)
 	}
+}
+
+func TestWhatAReplayNeedsOutlastsWhatOnlyASearchDoes(t *testing.T) {
+	h := newHost(t, 1_000_000)
+	for i := range 24 {
+		if i == 12 {
+			h.stop()
+			h.start(h.Options)
+		}
+		kept := noise(100_000)
+		if kept.Flags |= abi.Kept; i%6 == 0 { // it has no small frame
+			h.add(noise(40_000), read("order-42"))
+		} else {
+			h.add(noise(10_000), read("order-42"), kept)
+		}
+		h.held()
+	}
+	h.wantHeld(strings.Repeat("y", 24))
+	h.wantSearch("order-42", []uint64{11, 71, 131, 191, 201, 211, 221, 231, 241}, events(10, 19), events(70, 79), events(130, 139), events(190, 249))
+	if _, extent := h.Figures(); extent.Bytes > h.Size || extent.Replayable != minute || extent.Searchable != 20*minute {
+		t.Errorf("it holds %+v", extent)
+	}
+}
+
+func TestTheLatestTimeCanBeSearchedHoweverMuchAReplayNeeds(t *testing.T) {
+	h := newHost(t, 1_000_000)
+	kept := read("order-42")
+	kept.Flags |= abi.Kept
+	h.add(kept)
+	for range 20 {
+		h.add(noise(100_000))
+		h.held()
+	}
+	h.wantHeld("y" + strings.Repeat("-", 11) + strings.Repeat("y", 9))
 }
 
 func TestPinnedFramesOutlastTheOthersInUpToHalfOfTheCache(t *testing.T) {

@@ -29,6 +29,9 @@ import (
 //	N.index    for each run, an entry in little-endian order, and its CRC-32
 //
 // Entries are of one size and each frame has its digest, so damage to either file costs only the runs that it touches.
+//
+// A replay needs about a fifth of the bytes, and without them one machine must replay the whole fleet. A search needs all, and without
+// them replays each process alone. So the frames that a replay needs are in LASTING pairs of their own, and the other pairs are evicted first.
 const (
 	framesSuffix = ".frames"
 	indexSuffix  = ".index"
@@ -36,6 +39,8 @@ const (
 	// A new pair is begun once the last has this share of the limit, or this age.
 	pairsInLimit = 32
 	pairLife     = 10 * time.Minute
+	// The lasting pairs leave one part in searchShare to the others, so that the latest time can always be searched.
+	searchShare = 4
 )
 
 // An entryKind says what an entry describes. The numbers are stored, and agents before 0.8 take any but 0 for missedFrame.
@@ -49,7 +54,11 @@ const (
 	// summaryEnd follows as many listedRuns as its First says. From and To are the summary's promise, Last is the
 	// latest time in any earlier summary, and Size counts the agent's summaries.
 	summaryEnd
+	neededFrame // a whole frame that a replay needs, and that has no small one since that would be over half its size
 )
+
+func (k entryKind) isWhole() bool { return k == wholeFrame || k == neededFrame }
+func (k entryKind) lasts() bool   { return k == smallFrame || k == neededFrame }
 
 // An entry describes a run, or its frame.
 type entry struct {
@@ -85,15 +94,16 @@ type pair struct {
 	size     int64
 	from, to int64
 	events   map[format.ProcessID]caches.Range
+	lasting  bool      // all its entries are of a kind that lasts
 	begun    time.Time // zero if an earlier agent began it
 }
 
-func newPair(number uint64) *pair {
-	return &pair{number: number, from: math.MaxInt64, events: map[format.ProcessID]caches.Range{}}
+func newPair(number uint64, lasting bool) *pair {
+	return &pair{number: number, lasting: lasting, from: math.MaxInt64, events: map[format.ProcessID]caches.Range{}}
 }
 
 func (p *pair) note(e *entry) {
-	p.from, p.to = min(p.from, e.From), max(p.to, e.To)
+	p.from, p.to, p.lasting = min(p.from, e.From), max(p.to, e.To), p.lasting && e.Kind.lasts()
 	r, known := p.events[e.Process]
 	if !known {
 		r.First = e.First
@@ -135,7 +145,7 @@ func (f *files) open() error {
 			continue
 		}
 		if len(pairs) == 0 || pairs[len(pairs)-1].number != number {
-			pairs = append(pairs, newPair(number))
+			pairs = append(pairs, newPair(number, true))
 		}
 		p := pairs[len(pairs)-1]
 		p.size += info.Size()
@@ -170,7 +180,7 @@ func (f *files) makeRoom(needed, expired int64) error {
 	if err := unix.Statfs(f.dir, &disk); err != nil {
 		return err
 	}
-	size, _ := f.extent()
+	size := f.extent().Bytes
 	spare := int64(disk.Bavail)*disk.Bsize - min(f.reserve, int64(disk.Blocks)*disk.Bsize/4)
 	allowed := min(f.limit, size+spare) - needed
 	var errs []error
@@ -187,65 +197,95 @@ func (f *files) makeRoom(needed, expired int64) error {
 	return errors.Join(errs...)
 }
 
-// evict forgets the expired pairs, and then the oldest until the rest fit, and returns them. The latest pinned
+// evict forgets the expired pairs, and then the oldest of each kind until the rest fit, and returns them. The latest pinned
 // pairs are spared, up to half of what is allowed.
 func (f *files) evict(allowed, expired int64) (evicted []*pair) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	spared, forPins := map[*pair]bool{}, allowed/2
-	for _, p := range slices.Backward(f.pairs) {
-		if f.isPinned(p) && p.size <= forPins {
-			spared[p] = true
-			forPins -= p.size
-			allowed -= p.size
+	kept, forPins := map[*pair]bool{}, allowed/2
+	for _, lasting := range []bool{true, false} {
+		for _, p := range slices.Backward(f.pairs) {
+			if p.lasting == lasting && f.isPinned(p) && p.size <= forPins {
+				kept[p], forPins, allowed = true, forPins-p.size, allowed-p.size
+			}
 		}
 	}
-	for _, p := range slices.Backward(f.pairs) {
-		if spared[p] {
-			continue
+	// keep takes the latest pairs of one kind that fit in some more bytes.
+	keep := func(lasting bool, room int64) {
+		for _, p := range slices.Backward(f.pairs) {
+			if p.lasting != lasting || kept[p] || p.to < expired {
+				continue
+			}
+			if room -= p.size; room < 0 {
+				return
+			}
+			kept[p], allowed = true, allowed-p.size
 		}
-		allowed -= p.size
-		if allowed < 0 || p.to < expired {
+	}
+	keep(false, allowed/searchShare)
+	keep(true, allowed)
+	keep(false, allowed)
+	for _, p := range f.pairs {
+		if !kept[p] {
 			evicted = append(evicted, p)
 		}
 	}
-	f.pairs = slices.DeleteFunc(f.pairs, func(p *pair) bool { return slices.Contains(evicted, p) })
+	f.pairs = slices.DeleteFunc(f.pairs, func(p *pair) bool { return !kept[p] })
 	return evicted
 }
 
-// latest returns the pair to append to.
-func (f *files) latest() *pair {
+// latest returns the pair of one kind to append to.
+func (f *files) latest(lasting bool) *pair {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if n := len(f.pairs) - 1; n >= 0 && f.pairs[n].size < f.limit/pairsInLimit && time.Since(f.pairs[n].begun) < pairLife {
-		return f.pairs[n]
+	for _, p := range slices.Backward(f.pairs) {
+		if p.lasting != lasting {
+			continue
+		}
+		if p.size < f.limit/pairsInLimit && time.Since(p.begun) < pairLife {
+			return p
+		}
+		break
 	}
-	p := newPair(f.next)
+	p := newPair(f.next, lasting)
 	p.begun = time.Now()
 	f.next++
 	f.pairs = append(f.pairs, p)
 	return p
 }
 
-// append opens the files afresh and goes by their sizes, in case they have been deleted or cut short.
+// append stores some entries, each in a pair of its kind.
 func (f *files) append(batch []queued) error {
+	byKind := map[bool][]queued{}
+	for _, q := range batch {
+		byKind[q.Kind.lasts()] = append(byKind[q.Kind.lasts()], q)
+	}
+	return errors.Join(f.appendAlike(byKind[true]), f.appendAlike(byKind[false]))
+}
+
+// appendAlike opens the files afresh and goes by their sizes, in case they have been deleted or cut short.
+func (f *files) appendAlike(batch []queued) error {
 	if len(batch) == 0 {
 		return nil
 	}
-	p := f.latest()
-	var index []byte
-	err := appendTo(f.path(p.number, framesSuffix), 1, func(file *os.File, offset int64) error {
-		for _, q := range batch {
-			if _, err := file.WriteAt(q.body, offset); err != nil {
-				return err
+	p := f.latest(batch[0].Kind.lasts())
+	var err error
+	if slices.ContainsFunc(batch, func(q queued) bool { return len(q.body) > 0 }) {
+		err = appendTo(f.path(p.number, framesSuffix), 1, func(file *os.File, offset int64) error {
+			for i := range batch {
+				if _, err := file.WriteAt(batch[i].body, offset); err != nil {
+					return err
+				}
+				batch[i].Offset, offset = offset, offset+int64(len(batch[i].body))
 			}
-			q.Offset = offset
-			offset += int64(len(q.body))
-			index, _ = binary.Append(index, binary.LittleEndian, &q.entry) // it is of a fixed size
-			index = binary.LittleEndian.AppendUint32(index, crc32.ChecksumIEEE(index[len(index)-entrySize+crc32.Size:]))
-		}
-		return nil
-	})
+			return nil
+		})
+	}
+	var index []byte
+	for i := 0; i < len(batch) && err == nil; i++ {
+		index, _ = binary.Append(index, binary.LittleEndian, &batch[i].entry) // it is of a fixed size
+		index = binary.LittleEndian.AppendUint32(index, crc32.ChecksumIEEE(index[len(index)-entrySize+crc32.Size:]))
+	}
 	err = cmp.Or(err, appendTo(f.path(p.number, indexSuffix), int64(entrySize), func(file *os.File, offset int64) error {
 		_, err := file.WriteAt(index, offset)
 		return err
@@ -272,7 +312,7 @@ func appendTo(path string, unit int64, write func(*os.File, int64) error) error 
 	return errors.Join(err, file.Close())
 }
 
-// find returns the chosen entries of the chosen pairs, in the order that they were added.
+// find returns the chosen entries of the chosen pairs, in the order that they were added to each kind of pair.
 func (f *files) find(choosePair func(*pair) bool, choose func(*entry) bool) (found []located) {
 	var numbers []uint64
 	f.mu.Lock()
@@ -303,15 +343,23 @@ func (f *files) read(e *located) ([]byte, error) {
 	return body, err
 }
 
-// extent returns the size of all the files, and the time of the oldest frame that is not pinned, or 0.
-func (f *files) extent() (size, oldest int64) {
+// An Extent is what a cache holds. Its times are those of the oldest frames that are not pinned, or 0.
+type Extent struct {
+	Bytes                  int64
+	Searchable, Replayable int64
+}
+
+func (f *files) extent() (x Extent) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, p := range f.pairs {
-		size += p.size
-		if p.to != 0 && !f.isPinned(p) && (oldest == 0 || p.from < oldest) {
-			oldest = p.from
+		oldest := &x.Searchable
+		if x.Bytes += p.size; p.lasting {
+			oldest = &x.Replayable
+		}
+		if p.to != 0 && !f.isPinned(p) && (*oldest == 0 || p.from < *oldest) {
+			*oldest = p.from
 		}
 	}
-	return size, oldest
+	return x
 }

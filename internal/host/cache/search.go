@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"time"
 
 	"reprise.dev/reprise/internal/format"
@@ -110,10 +111,11 @@ func (c *Cache) feed(ctx context.Context, scanner *gob.Encoder, r *reader, reque
 	}
 	var headers headerReader
 	defer headers.close()
-	for _, e := range entries {
-		if e.Kind != wholeFrame && e.Kind != missedFrame {
-			continue
-		}
+	frames := slices.DeleteFunc(slices.Clone(entries), func(e located) bool { return !e.Kind.isWhole() && e.Kind != missedFrame })
+	slices.SortStableFunc(frames, func(a, b located) int { // each process's are in two kinds of pair
+		return cmp.Or(cmp.Compare(a.To, b.To), cmp.Compare(a.First, b.First), cmp.Compare(a.Last, b.Last))
+	})
+	for _, e := range frames {
 		piece := caches.Piece{Process: e.Process, Range: caches.Range{First: e.First, Last: e.Last}, Lost: e.Kind == missedFrame}
 		if !e.Name.IsZero() {
 			piece.File, piece.Offset, piece.Size = c.files.path(e.number, framesSuffix), e.Offset, int(min(e.Size, maxQueued))
