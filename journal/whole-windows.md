@@ -149,7 +149,6 @@ The rehearsal had 300 processes for 4 minutes with two lost hosts, 125 million e
 - The leader reads every summary, and a check waits for that.
 - The sweep is serial, and a seam that is undone doubles it.
 - A check's stored results serve only the same window. Its order and a replay's segments serve any.
-- `find`, `races`, `export`, and `events` with no span still fetch the whole window to one worker, which cannot hold 20 minutes at full size. Marking an event's order as uncertain reads every process's log of that second, so dealing the search alone would not do.
 - Output is sent when the replay has ended: about 2 GB before it is packed (E).
 
 ## Tests

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,8 +25,6 @@ var delegable = []string{"events", "why", "races", "export", "find", "trace", "s
 type commandLine struct {
 	Args   []string
 	Window task.WindowRef
-	// Narrow says that the command fetches only what it reads. See narrow.go.
-	Narrow bool
 	// ToFile says that the task's output is the command's outputFile. Its standard output is then in the result.
 	ToFile bool
 }
@@ -38,27 +35,13 @@ func init() { // runCommand refers to every command, and those to commandTask
 	commandTask = task.Define("cli.command", runCommand)
 }
 
-func runCommand(ctx context.Context, env *task.Env, line commandLine) ([]byte, error) {
-	return runCommandOn(ctx, env, line, func(a *app) (err error) {
-		if a.given, err = env.Window(ctx, line.Window); err != nil || !line.Narrow {
-			return err
-		}
-		plan, err := a.pulledPlan(ctx, a.given)
-		if err != nil {
-			return err
-		}
-		return a.readRemotely(ctx, plan)
-	})
-}
-
-// runCommandOn has a function give the command its window.
-func runCommandOn(ctx context.Context, env *task.Env, line commandLine, give func(*app) error) (_ []byte, err error) {
+func runCommand(ctx context.Context, env *task.Env, line commandLine) (_ []byte, err error) {
 	var stdout bytes.Buffer
 	a := &app{stdout: env.Output, stderr: env.Notes, env: env, args: line.Args}
 	if line.ToFile {
 		a.stdout = &stdout
 	}
-	if err := give(a); err != nil {
+	if a.given, err = env.Window(ctx, line.Window); err != nil {
 		return nil, err
 	}
 	root := a.root()
@@ -66,13 +49,10 @@ func runCommandOn(ctx context.Context, env *task.Env, line commandLine, give fun
 		return nil, fmt.Errorf("a worker runs only the commands %v", delegable)
 	}
 	root.SetArgs(line.Args)
-	if err = root.ExecuteContext(ctx); a.remote != nil {
-		err = cmp.Or(a.remote.Err(), err)
+	if err := root.ExecuteContext(ctx); err != nil {
+		return nil, failureOf(err)
 	}
-	if err == nil {
-		return stdout.Bytes(), nil
-	}
-	return nil, failureOf(err)
+	return stdout.Bytes(), nil
 }
 
 // open opens the window that a command names. On a worker, that is the one which came with the task.
@@ -136,7 +116,7 @@ func (a *app) delegate(ctx context.Context, w *window.Window, file *outputFile) 
 		Affinity: affinityOf(w), NotHere: noRoomToFetch(named),
 	}
 	if a.narrow && isLarge(named) {
-		t.Args.Narrow, t.Leads, t.NotHere = true, true, noRoomToPlan(named)
+		t.Leads, t.NotHere = true, noRoomToPlan(named)
 	}
 	var stdout []byte
 	run := func(output io.Writer) (err error) {

@@ -19,8 +19,9 @@ func eventsCommand(a *app) *cobra.Command {
 		q     inspect.Query
 		kinds []string
 		all   bool
-		times rangeReader
+		times *timeRange
 	)
+	reads := func() reading { return reading{lists: true, replays: !q.NoText, processes: q.Processes, times: times} }
 	cmd := &cobra.Command{
 		Use:   "events WINDOW",
 		Short: "List a window's events in the stored order, which respects recorded causes",
@@ -32,10 +33,7 @@ order_uncertain in JSON.
 
 What an exact process printed is usually not in its log. To show it, the process is replayed.`,
 		Args: cobra.ExactArgs(1),
-		PreRun: func(cmd *cobra.Command, _ []string) {
-			a.narrow = cmd.Flags().Changed("from") && cmd.Flags().Changed("to")
-		},
-		RunE: a.onWorker(a.withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
+		RunE: a.inPart(nil, a.whole, reads, func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
 			for _, name := range kinds {
 				kind, err := inspect.ParseKind(name)
 				if err != nil {
@@ -47,13 +45,8 @@ What an exact process printed is usually not in its log. To show it, the process
 				q.Kinds = inspect.UsualKinds
 			}
 			var err error
-			if q.From, q.To, err = times(in.Manifest); err != nil {
+			if q.From, q.To, err = times.within(in.Manifest); err != nil {
 				return err
-			}
-			if q.Processes == nil {
-				if err := a.willRead(q.From, q.To); err != nil {
-					return err
-				}
 			}
 			q.Progress = a.replayProgress()
 			a.label(in.Manifest)
@@ -66,7 +59,7 @@ What an exact process printed is usually not in its log. To show it, the process
 				}
 				return a.printEvents(batch)
 			})
-		})),
+		}),
 	}
 	flags := cmd.Flags()
 	flags.StringSliceVar(&kinds, "kind", nil, "only these kinds (default "+strings.Trim(fmt.Sprint(inspect.UsualKinds), "[]")+")")

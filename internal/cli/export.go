@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -17,9 +18,12 @@ func exportCommand(a *app) *cobra.Command {
 	var (
 		o     export.Options
 		file  outputFile
-		times rangeReader
+		times *timeRange
 	)
 	formats := strings.Join(export.Formats(), ", ")
+	reads := func() reading {
+		return reading{lists: true, replays: true, traces: o.Format == "otlp", processes: o.Processes, times: times}
+	}
 	cmd := &cobra.Command{
 		Use:   "export WINDOW --format FORMAT -o FILE",
 		Short: "Write a window's messages and output for Jaeger, Perfetto or a query engine",
@@ -39,12 +43,12 @@ with --show, or for everything with --raw.`,
 			}
 			return nil
 		},
-		RunE: a.onWorkerTo(&file, a.withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
+		RunE: a.inPart(&file, a.whole, reads, func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
 			if !slices.Contains(export.Formats(), o.Format) {
 				return misuse("%q is not a format: the formats are %s", o.Format, formats)
 			}
 			var err error
-			if o.From, o.To, err = times(in.Manifest); err != nil {
+			if o.From, o.To, err = times.within(in.Manifest); err != nil {
 				return err
 			}
 			ctx, stop := untilHangUp(cmd.Context())
@@ -57,13 +61,13 @@ with --show, or for everything with --raw.`,
 				a.label(in.Manifest)
 				o.Progress = a.replayProgress()
 				report, err = export.Write(ctx, w, in, o)
-				return err
+				return cmp.Or(in.FetchError(), err)
 			})
 			if err != nil {
 				return err
 			}
 			return a.printExported(file.path, o.Format, report)
-		})),
+		}),
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&o.Format, "format", "", "one of "+formats)

@@ -14,7 +14,10 @@ var errNoText = misuse("the text to find is empty; `reprise events` lists everyt
 
 func findCommand(a *app) *cobra.Command {
 	var q inspect.Search
-	var times rangeReader
+	var times *timeRange
+	reads := func() reading {
+		return reading{lists: true, replays: true, searches: true, processes: q.Processes, times: times}
+	}
 	cmd := &cobra.Command{
 		Use:   "find WINDOW TEXT",
 		Short: "List the messages and outputs that hold some text",
@@ -25,14 +28,15 @@ A later part of a streamed body is listed at the write or read by which it passe
 beneath escapes, base64 and compression. Bytes that could not be shown to be plain are named on stderr.
 TEXT may also be one of the services' own trace ids, as OpenTelemetry writes them.`,
 		Args: cobra.ExactArgs(2),
-		RunE: a.onWorker(a.withInspector(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
+		RunE: a.inPart(nil, a.whole, reads, func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
 			q.Text, q.Progress = args[0], a.replayProgress()
 			if q.Text == "" {
 				return errNoText
 			}
 			a.label(in.Manifest)
+			a.searchApart(&q)
 			var err error
-			if q.From, q.To, err = times(in.Manifest); err != nil {
+			if q.From, q.To, err = times.within(in.Manifest); err != nil {
 				return err
 			}
 			out, found := bufio.NewWriter(a.stdout), 0
@@ -61,7 +65,7 @@ TEXT may also be one of the services' own trace ids, as OpenTelemetry writes the
 				fmt.Fprintf(a.stderr, "Nothing holds %q. %s\n", q.Text, advice)
 			}
 			return err
-		})),
+		}),
 	}
 	processFlag(cmd, &q.Processes)
 	decodedFlag(cmd, &q.Decoded)

@@ -33,34 +33,49 @@ func (i *instant) Set(text string) error {
 	return nil
 }
 
-// A rangeReader returns --from and --to, or an error if the window holds none of that time. One that is not given is 0.
-type rangeReader func(*window.Manifest) (from, to int64, err error)
+// A timeRange is the flags --from and --to.
+type timeRange struct {
+	app      *app
+	cmd      *cobra.Command
+	from, to instant
+}
 
-// timeFlags declares --from and --to.
-func (a *app) timeFlags(cmd *cobra.Command) rangeReader {
-	var times [2]time.Time
-	cmd.Flags().Var((*instant)(&times[0]), "from", "only from this time on")
-	cmd.Flags().Var((*instant)(&times[1]), "to", "only up to this time")
-	return func(m *window.Manifest) (from, to int64, err error) {
-		begins := m.From // with the run-up
-		for _, p := range m.Processes {
-			for _, s := range p.Segments {
-				begins = min(begins, s.From)
-			}
-		}
-		from, to = times[0].UnixMicro(), times[1].UnixMicro()
-		hasFrom, hasTo := cmd.Flags().Changed("from"), cmd.Flags().Changed("to")
-		holds := fmt.Sprintf("the window, which holds %s to %s", window.Time(begins).Format(time.RFC3339Nano), window.Time(m.To).Format(time.RFC3339Nano))
-		switch {
-		case hasFrom && hasTo && to < from:
-			return 0, 0, misuse("--to is before --from")
-		case hasFrom && from > m.To, hasTo && to < begins:
-			return 0, 0, misuse("that time is outside %s", holds)
-		case hasFrom && from < begins, hasTo && to > m.To:
-			fmt.Fprintf(a.stderr, "Some of that time is outside %s.\n", holds)
-		}
-		return max(from, 0), max(to, 0), nil
+// timeFlags declares them.
+func (a *app) timeFlags(cmd *cobra.Command) *timeRange {
+	r := &timeRange{app: a, cmd: cmd}
+	cmd.Flags().Var(&r.from, "from", "only from this time on")
+	cmd.Flags().Var(&r.to, "to", "only up to this time")
+	return r
+}
+
+// given returns the two times. One that is not given is 0, as both are of nil.
+func (r *timeRange) given() (from, to int64) {
+	if r == nil {
+		return 0, 0
 	}
+	return max(time.Time(r.from).UnixMicro(), 0), max(time.Time(r.to).UnixMicro(), 0)
+}
+
+// within is given, or an error if a window holds none of that time.
+func (r *timeRange) within(m *window.Manifest) (from, to int64, err error) {
+	begins := m.From // with the run-up
+	for _, p := range m.Processes {
+		for _, s := range p.Segments {
+			begins = min(begins, s.From)
+		}
+	}
+	from, to = r.given()
+	hasFrom, hasTo := r.cmd.Flags().Changed("from"), r.cmd.Flags().Changed("to")
+	holds := fmt.Sprintf("the window, which holds %s to %s", window.Time(begins).Format(time.RFC3339Nano), window.Time(m.To).Format(time.RFC3339Nano))
+	switch {
+	case hasFrom && hasTo && to < from:
+		return 0, 0, misuse("--to is before --from")
+	case hasFrom && from > m.To, hasTo && to < begins:
+		return 0, 0, misuse("that time is outside %s", holds)
+	case hasFrom && from < begins, hasTo && to > m.To:
+		fmt.Fprintf(r.app.stderr, "Some of that time is outside %s.\n", holds)
+	}
+	return from, to, nil
 }
 
 func parseEventID(text string) (format.EventID, error) {

@@ -66,7 +66,7 @@ processes are replayed where the story's messages name them, and the answer list
 					return a.coldHistory(cmd.Context(), c, q, dir, new(*window.Window))
 				})(cmd, args)
 			}
-			return a.onWorker(a.withInspector(func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
+			return a.inPart(nil, a.whole, searchesAll, func(cmd *cobra.Command, in *inspect.Inspector, _ []string) error {
 				search, hunt, tracing := a.hunt(q)
 				if around.IsZero() {
 					h, err := in.History(cmd.Context(), search)
@@ -75,7 +75,7 @@ processes are replayed where the story's messages name them, and the answer list
 				hunt.Reach = in.Around(hunt.Around)
 				h, err := inspect.Trace(cmd.Context(), search, hunt)
 				return a.tellHistory(cmd.Context(), tracing, h, err)
-			}))(cmd, args)
+			})(cmd, args)
 		},
 	}
 	flags := cmd.Flags()
@@ -107,6 +107,7 @@ func (a *app) hunt(q historyQuestion) (inspect.Search, inspect.Hunt, trace.Fetch
 	hunt.Searched = func(from, to int64, found int) {
 		fmt.Fprintf(a.stderr, "searched %s to %s: %d events\n", showTime(from), showTime(to), found)
 	}
+	a.searchApart(&search)
 	tracing := a.tracing().Sharing(&search)
 	return search, hunt, tracing
 }

@@ -24,6 +24,9 @@ import (
 // A windowCommand runs on the window that is a command's first argument, and is given the other arguments.
 type windowCommand = func(*cobra.Command, *inspect.Inspector, []string) error
 
+// A fetchFunc returns the window that a command reads, given the one that it names.
+type fetchFunc = func(context.Context, *window.Window) (*window.Window, error)
+
 // withInspector runs a command on a whole window. It first fetches the rest of a lazy one.
 func (a *app) withInspector(run windowCommand) func(*cobra.Command, []string) error {
 	return a.withWindow(a.whole, run)
@@ -35,7 +38,7 @@ func (a *app) withLogs(run windowCommand) func(*cobra.Command, []string) error {
 }
 
 // withWindow runs a command on what fetch makes of its window.
-func (a *app) withWindow(fetch func(context.Context, *window.Window) (*window.Window, error), run windowCommand) func(*cobra.Command, []string) error {
+func (a *app) withWindow(fetch fetchFunc, run windowCommand) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, args []string) error {
 		w, err := a.open(args[0])
 		if err == nil {
@@ -43,6 +46,9 @@ func (a *app) withWindow(fetch func(context.Context, *window.Window) (*window.Wi
 		}
 		if err != nil {
 			return err
+		}
+		if w.IsRemote() {
+			return a.runRemotely(cmd, w, args[1:], run)
 		}
 		return run(cmd, inspect.New(w), args[1:])
 	}
@@ -108,6 +114,33 @@ func (a *app) playing(ctx context.Context, w *window.Window, id format.EventID) 
 	}
 	played, err = a.segmentOf(ctx, w, id, false)
 	return w, played, err
+}
+
+// following is playing, for a process that is then to go on to the end of the lazy window's time.
+func (a *app) following(ctx context.Context, w *window.Window, id format.EventID) (holder, played *window.Window, err error) {
+	if !w.IsLazy() {
+		return w, w, nil
+	}
+	plan, err := w.SharedPlan()
+	if err != nil {
+		return nil, nil, err
+	}
+	var onward []*window.Segment
+	for _, p := range plan.Processes {
+		for s := p.Segment(id.Seq); s != nil && p.Life() == id.Life; s = s.Next {
+			onward = append(onward, s)
+		}
+	}
+	if len(onward) <= 1 || !w.Imageless && !slices.ContainsFunc(onward, func(s *window.Segment) bool { return !w.Holds(s) }) {
+		return a.playing(ctx, w, id)
+	}
+	isOnward := func(s *window.Segment) bool {
+		return slices.ContainsFunc(onward, func(o *window.Segment) bool { return o.ID() == s.ID() })
+	}
+	holder, err = a.extend(ctx, w, fmt.Sprintf("onward-%v.%d", onward[0].Process.ID, onward[0].Checkpoint), func(m *window.Manifest, c *catalog.Catalog) {
+		m.Choose(a.toReplay(w, m, c, isOnward))
+	})
+	return holder, holder, err
 }
 
 // segmentOf returns the extension of a lazy window that has the segment of an event, or else that window.

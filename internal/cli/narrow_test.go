@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -13,26 +15,9 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/replay/replaytest"
-	"reprise.dev/reprise/internal/task"
+	"reprise.dev/reprise/internal/store/recorder/recordertest"
 	"reprise.dev/reprise/internal/window"
 	"reprise.dev/reprise/internal/window/windowtest"
-)
-
-// A chunkStore is a task.Fleet that has some chunks.
-type chunkStore func(format.Hash) ([]byte, error)
-
-func (s chunkStore) SourceOf(context.Context, *window.Manifest, func(int, int, int64)) (window.Source, error) {
-	return windowtest.Source(s), nil
-}
-func (chunkStore) Frames() window.FrameSource { return nil }
-func (chunkStore) Close()                     {}
-
-// narrowTask is a command's, on a plan that needs no fleet to order it.
-var (
-	narrowPlan *window.Manifest
-	narrowTask = task.Define("test.narrow", func(ctx context.Context, env *task.Env, line commandLine) ([]byte, error) {
-		return runCommandOn(ctx, env, line, func(a *app) error { return a.readRemotely(ctx, narrowPlan) })
-	})
 )
 
 func TestANarrowQuestionAnswersAsTheWindowOrPrintsNothingFalse(t *testing.T) {
@@ -46,18 +31,19 @@ func TestANarrowQuestionAnswersAsTheWindowOrPrintsNothingFalse(t *testing.T) {
 			}
 		}
 		var fetches atomic.Int64
-		dealer := task.InProcess(func() (task.Fleet, error) {
-			return chunkStore(func(name format.Hash) ([]byte, error) {
-				if fetches.Add(1) == failing {
-					return nil, errors.New("unreachable")
-				}
-				return w.Chunk(name)
-			}), nil
+		source := windowtest.Source(func(name format.Hash) ([]byte, error) {
+			if fetches.Add(1) == failing {
+				return nil, errors.New("unreachable")
+			}
+			return w.Chunk(name)
 		})
-		defer dealer.Close()
+		origin := window.Origin{SourceOf: func(context.Context, *window.Manifest) (window.Source, error) { return source, nil }}
 		var out bytes.Buffer
-		narrowPlan = plan.Manifest
-		_, err := narrowTask.One(t.Context(), dealer, task.Task[commandLine]{Args: commandLine{Args: args}, Output: &out})
+		a := &app{stdout: &out, stderr: io.Discard, dealers: new(dealers), given: must.Get(window.OpenRemote(t.Context(), t.TempDir(), plan.Manifest, w.Hash, origin)).Window}
+		defer a.dealers.close()
+		root := a.root()
+		root.SetArgs(args)
+		err := root.ExecuteContext(t.Context())
 		return out.String(), fetches.Load(), err
 	}
 
@@ -66,6 +52,7 @@ func TestANarrowQuestionAnswersAsTheWindowOrPrintsNothingFalse(t *testing.T) {
 	for _, args := range [][]string{
 		{"events", w.Dir(), "--json", "--from", at(a.From), "--to", at(a.To)},
 		{"events", w.Dir(), "--json", "--from", at(a.From), "--to", at(a.To), "--process", "a", "--no-text"},
+		{"find", w.Dir(), "--json", "small"},
 		{"why", w.Dir(), "--json", fmt.Sprint(a.Process.Event(a.First)), fmt.Sprint(b.Process.Event(b.Last))},
 	} {
 		var want, stderr bytes.Buffer
@@ -81,5 +68,50 @@ func TestANarrowQuestionAnswersAsTheWindowOrPrintsNothingFalse(t *testing.T) {
 				t.Errorf("%v, when fetch %d fails, gives %v and\n%.1000s", args, failing, err, got)
 			}
 		}
+	}
+}
+
+// openedOf writes an opened window of so many processes for some time, each of which has had three lives. It also returns the config of a fleet with no workers.
+func openedOf(t *testing.T, processes int, length time.Duration) (dir, config string) {
+	m := &window.Manifest{From: 1e15, To: 1e15 + length.Microseconds()}
+	for i := range 3 * processes {
+		m.Processes = append(m.Processes, &window.Process{Process: format.Process{ID: format.ProcessID(i + 1), Name: fmt.Sprint("p", i%processes), Host: "h", Cluster: "us"}})
+	}
+	dir = filepath.Join(t.TempDir(), "opened")
+	must.Get(window.WriteOpened(dir, m.AsOpened(window.Opened{})))
+	return dir, recordertest.Start(t, "us").Path
+}
+
+func TestRestartsDoNotMakeAWindowLarge(t *testing.T) {
+	dir, _ := openedOf(t, 40, 20*time.Minute)
+	if got := processSeconds(windowtest.Open(t, dir)); got != 40*1200 {
+		t.Errorf("it is taken for %d seconds of one process", got)
+	}
+}
+
+func TestWhatFitsNoMachineIsRefusedBeforeAnythingIsFetched(t *testing.T) {
+	dir, config := openedOf(t, 2400, 1000*time.Hour)
+	for want, commands := range map[string][][]string{
+		"would fit":   {{"replay", dir}, {"check", dir}, {"diff", dir, dir}, {"step", dir}},
+		"one machine": {{"events", dir}, {"find", dir, "text"}, {"races", dir, "text"}, {"export", dir, "--format", "parquet", "-o", dir + ".parquet"}},
+	} {
+		for _, args := range commands {
+			var stderr bytes.Buffer
+			if code := Main(append(args, "--config", config), io.Discard, &stderr); code != exitError || !strings.Contains(stderr.String(), want) {
+				t.Errorf("%s exits %d: %s", args[0], code, &stderr)
+			}
+		}
+	}
+}
+
+func TestARefusalNamesASpanThatWouldDo(t *testing.T) {
+	const processes, epoch, room = 2400, 60, 1 << 40
+	r := reading{times: new(timeRange)}
+	err := r.exceeds(processes, 1200, epoch, room)
+	if err == nil || !strings.Contains(err.Error(), "at most 2m27s apart") || !strings.Contains(err.Error(), "at most 396 processes") {
+		t.Fatal(err)
+	}
+	if err := errors.Join(r.exceeds(processes, 147+1, epoch, room), r.exceeds(396, 1200, epoch, room)); err != nil {
+		t.Errorf("what it advises is refused too: %v", err)
 	}
 }

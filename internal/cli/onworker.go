@@ -4,11 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"syscall"
 
 	"reprise.dev/reprise/internal/replay"
-	"reprise.dev/reprise/internal/replay/sandbox"
 	"reprise.dev/reprise/internal/task"
 	"reprise.dev/reprise/internal/window"
 )
@@ -23,33 +20,6 @@ func runOnWorker[A, R any](ctx context.Context, a *app, kind *task.Kind[A, R], d
 	t.Name, t.Cluster, t.Notes = a.command, a.dealers.home, a.stderr
 	result, err := kind.One(ctx, d, t)
 	return result, asExit(err)
-}
-
-// These are about how many bytes a large window takes for each second of each process.
-const memoryToPlan, diskToFetch = 4 << 10, 40 << 10
-
-// noRoomToPlan says why this machine cannot plan a window, or returns nil.
-func noRoomToPlan(w *window.Window) error {
-	if !isLarge(w) {
-		return nil
-	}
-	return noRoom("memory", memoryToPlan*uint64(processSeconds(w)), sandbox.FreeMemory())
-}
-
-// noRoomToFetch is noRoomToPlan for a command that reads the whole window.
-func noRoomToFetch(w *window.Window) error {
-	var disk syscall.Statfs_t
-	if err := noRoomToPlan(w); err != nil || !isLarge(w) || syscall.Statfs(w.Dir(), &disk) != nil {
-		return err
-	}
-	return noRoom("disk", diskToFetch*uint64(processSeconds(w)), disk.Bavail*uint64(disk.Bsize))
-}
-
-func noRoom(what string, need, free uint64) error {
-	if need <= free {
-		return nil
-	}
-	return fmt.Errorf("the window needs about %s of %s, and %s are free; --local tries all the same", showBytes(int64(need)), what, showBytes(int64(free)))
 }
 
 func init() { task.Carry[*commandError]() }

@@ -51,6 +51,9 @@ func (a *app) fill(ctx context.Context, opened, otherwise *window.Window, name s
 		return nil, fmt.Errorf("%s was only opened, and what this command needs has not been fetched; leave out --offline, or pull it", opened.Dir())
 	}
 	extension, err := opened.ExtendWith(ctx, name, func(dir string) error {
+		if err := a.mayFetch(opened, choice.PlanOnly); err != nil {
+			return err
+		}
 		c, err := a.catalogOf(opened)
 		if err != nil {
 			return err
@@ -60,6 +63,7 @@ func (a *app) fill(ctx context.Context, opened, otherwise *window.Window, name s
 		if r.Dealer, err = a.fleetwide(opened); err != nil {
 			return err
 		}
+		defer a.whileQuiet(ctx, "planning and ordering the window")()
 		return refused(c.PullOpened(ctx, opened.Manifest, r))
 	})
 	return extension, unfetched(ctx, opened, err)

@@ -141,7 +141,13 @@ func (a *app) telling(r catalog.Request) catalog.Request {
 	say := a.progress()
 	r.Waiting = func(s seal.Span) { say("%s", printable(strings.Join(catalog.Report(s).Reasons(1), "; "))) }
 	r.Fetched = func(chunks, of int, bytes int64) { say("fetched %d of %d chunks, %s", chunks, of, showBytes(bytes)) }
-	r.Ordered = func(tasks, of int) { say("workers have ordered %d of %d slices", tasks, of) }
+	r.Ordered = func(onlyLinks bool, percent, tasks int) {
+		if onlyLinks {
+			say("linking the messages that were long on their way: %d%% of %s", percent, showCount(tasks, "slice", "slices"))
+		} else {
+			say("ordering: %d%% of %s", percent, showCount(tasks, "slice", "slices"))
+		}
+	}
 	return r
 }
 

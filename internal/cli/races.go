@@ -22,7 +22,7 @@ tried against those that had been answered before it came. What was not tried or
 
 Most races are harmless. Those between unlike requests are listed first, and a rerun tells whether one mattered.`,
 		Args: cobra.ExactArgs(2),
-		RunE: a.onWorker(a.withInspector(func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
+		RunE: a.inPart(nil, a.whole, searchesAll, func(cmd *cobra.Command, in *inspect.Inspector, args []string) error {
 			if args[0] == "" {
 				return errNoText
 			}
@@ -31,6 +31,7 @@ Most races are harmless. Those between unlike requests are listed first, and a r
 			}
 			a.label(in.Manifest)
 			search := inspect.Search{Text: args[0], Progress: a.replayProgress()}
+			a.searchApart(&search)
 			tracing := a.tracing().Sharing(&search)
 			h, err := in.History(cmd.Context(), search)
 			if err != nil {
@@ -69,7 +70,7 @@ Most races are harmless. Those between unlike requests are listed first, and a r
 				}
 			}
 			return nil
-		})),
+		}),
 	}
 	cmd.Flags().IntVar(&most, "most", 5, "list at most `N`; --json lists all")
 	return cmd

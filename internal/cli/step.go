@@ -63,15 +63,16 @@ An event has the same state whichever way it is reached. With --json, each answe
 // A walk is one interactive session of the step command.
 type walk struct {
 	*app
-	given   *window.Window
-	in      *inspect.Inspector // of that, or of its extension that holds the current event
-	logs    *inspect.Inspector // of its extension that has every log, once that has been needed
-	played  *window.Window     // that has its process
-	stepper *inspect.Stepper
-	release func() // of that
-	kinds   []inspect.Kind
-	at      inspect.Event
-	asLive  inspect.Certainty // of the memory there
+	given        *window.Window
+	in           *inspect.Inspector // of that, or of its extension that holds the current event
+	logs         *inspect.Inspector // of a window that has every log, once that has been needed
+	doneWithLogs func() error       // see everyLog
+	played       *window.Window     // that has its process
+	stepper      *inspect.Stepper
+	release      func() // of that
+	kinds        []inspect.Kind
+	at           inspect.Event
+	asLive       inspect.Certainty // of the memory there
 }
 
 // A walker carries out one command of a session.
@@ -93,21 +94,37 @@ func (a *app) newWalk(ctx context.Context, given *window.Window, allKinds bool) 
 	return w, err
 }
 
-func (w *walk) close() { w.release() }
+func (w *walk) close() {
+	w.release()
+	_ = w.dropLogs() // each reader has asked for its failure
+}
+
+// dropLogs frees the window that has every log, and returns its failure to fetch, if any.
+func (w *walk) dropLogs() error {
+	if w.logs == nil {
+		return nil
+	}
+	w.logs = nil
+	return w.doneWithLogs()
+}
 
 func (w *walk) begin(ctx context.Context, event string) error {
 	if w.label(w.given.Manifest); event != "" {
 		return w.do(ctx, "go", event)
 	}
-	logs, err := w.allLogs(ctx, w.given)
+	var first format.EventID
+	err := w.inEveryLog(ctx, w.given.From, func(logs *inspect.Inspector) error {
+		scan := inspect.Scan{Window: logs.Window, Processes: logs.Processes}
+		for s, r := range scan.Records(logs.From, logs.To) {
+			first = s.Process.Event(r.Seq)
+			return nil
+		}
+		return cmp.Or(scan.Err, errors.New("the window has no events"))
+	})
 	if err != nil {
 		return err
 	}
-	scan := inspect.Scan{Window: logs, Processes: logs.Processes}
-	for s, r := range scan.Records(logs.From, logs.To) {
-		return w.move(ctx, s.Process.Event(r.Seq), false)
-	}
-	return cmp.Or(scan.Err, errors.New("the window has no events"))
+	return w.move(ctx, first, false)
 }
 
 func (a *app) commandLoop(ctx context.Context, input io.Reader, do walker) error {
@@ -175,37 +192,52 @@ func (w *walk) destination(ctx context.Context, letter byte, argument string) (f
 	if !w.given.IsLazy() || err == nil && letter == 'f' || inSegment && letter != 'N' && letter != 'B' {
 		return to, err
 	}
-	in, err := w.everyLog(ctx)
-	if err != nil {
-		return to, err
+	var near int64
+	if letter == 'N' || letter == 'B' {
+		near = w.at.Record.Time
 	}
-	at, err := in.Event(w.at.ID)
-	if err != nil {
-		return to, err
-	}
-	return w.step(in, at, letter, argument)
+	err = w.inEveryLog(ctx, near, func(in *inspect.Inspector) error {
+		at, err := in.Event(w.at.ID)
+		if err == nil {
+			to, err = w.step(in, at, letter, argument)
+		}
+		return err
+	})
+	return to, err
 }
 
-func (w *walk) everyLog(ctx context.Context) (*inspect.Inspector, error) {
-	logs, err := w.allLogs(ctx, w.given)
-	if err == nil && (w.logs == nil || w.logs.Hash != logs.Hash) {
-		w.logs = inspect.New(logs)
+// inEveryLog calls a function with a window that has every log. If near is not 0, it will read every process's at that time.
+func (w *walk) inEveryLog(ctx context.Context, near int64, read func(*inspect.Inspector) error) error {
+	if w.logs == nil {
+		logs, done, err := w.everyLog(ctx, w.given)
+		if err != nil {
+			return err
+		}
+		w.logs, w.doneWithLogs = inspect.New(logs), done
 	}
-	return w.logs, err
+	var err error
+	if near != 0 {
+		err = w.logs.WillRead(w.logs.Processes, near-second, near+second)
+	}
+	if err == nil {
+		err = read(w.logs)
+	}
+	if w.logs.FetchError() != nil { // the next command begins afresh
+		return w.dropLogs()
+	}
+	return err
 }
 
 // markOrder marks an event that the stored order has led to, as a list of every process would.
 func (w *walk) markOrder(ctx context.Context, e *inspect.Event) error {
-	in, err := w.everyLog(ctx)
-	if err != nil {
+	return w.inEveryLog(ctx, 0, func(in *inspect.Inspector) error {
+		listed, err := in.Event(e.ID)
+		if err == nil {
+			err = in.MarkOrder(&listed)
+		}
+		e.OrderUncertain, e.WaitedFrom = listed.OrderUncertain, listed.WaitedFrom
 		return err
-	}
-	listed, err := in.Event(e.ID)
-	if err == nil {
-		err = in.MarkOrder(&listed)
-	}
-	e.OrderUncertain, e.WaitedFrom = listed.OrderUncertain, listed.WaitedFrom
-	return err
+	})
 }
 
 func (w *walk) step(in *inspect.Inspector, at inspect.Event, letter byte, argument string) (_ format.EventID, err error) {

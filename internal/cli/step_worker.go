@@ -45,7 +45,7 @@ func (a *app) walkerOf(ctx context.Context, given *window.Window, allKinds bool)
 	call := stepCall{Window: d.ShareWindow(given), AllKinds: allKinds, JSON: a.json}
 	return func(ctx context.Context, command, argument string) error {
 		call.Command, call.Argument = command, argument
-		done, err := runOnWorker(ctx, a, stepTask, d, task.Task[stepCall]{Args: call, Affinity: affinityOf(given), NotHere: noRoomToPlan(given)})
+		done, err := runOnWorker(ctx, a, stepTask, d, task.Task[stepCall]{Args: call, Affinity: affinityOf(given), Leads: isLarge(given), NotHere: noRoomToPlan(given)})
 		if err != nil {
 			return err
 		}

@@ -18,7 +18,7 @@ import (
 func (a *app) tracing() trace.Fetcher {
 	f := trace.Fetcher{Progress: a.replayProgress()}
 	if !a.offline {
-		f.AllLogs = a.allLogs
+		f.AllLogs = a.everyLog
 		f.Source, f.ExtendImageless = a.logsOf, a.extendImageless
 		f.Extend = func(ctx context.Context, lazy *window.Window, name string, wanted func(*window.Segment) bool) (*window.Window, error) {
 			return a.extend(ctx, lazy, name, func(m *window.Manifest, c *catalog.Catalog) {

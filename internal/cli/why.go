@@ -22,6 +22,54 @@ func whyCommand(a *app) *cobra.Command {
 		}
 		return a.orderedLogs(ctx, w)
 	}
+	reads := func() reading {
+		if about != "" {
+			return searchesAll()
+		}
+		return reading{}
+	}
+	run := func(cmd *cobra.Command, in *inspect.Inspector, args []string) (err error) {
+		var ids [2]format.EventID
+		for i, arg := range args {
+			if ids[i], err = parseEventID(arg); err != nil {
+				return err
+			}
+		}
+		x, err := a.relate(cmd.Context(), in, ids, about)
+		// A chain among a lazy window's own processes is proof. Any other answer needs every log.
+		if err == nil && x.Relation == causal.Unknown && lacksLargePlan(in.Window) {
+			x.Unread = "Only the story's processes were read, since the fleet is large. To read the others too, `reprise open` this time, and ask there."
+		} else if in.IsLazy() && (err != nil || x.Relation == causal.Unknown) {
+			if delegated, err := a.delegate(cmd.Context(), in.Window, nil); delegated || err != nil {
+				return err
+			}
+			extend := a.allLogs
+			if about != "" {
+				extend = a.whole
+			}
+			switch w, unfetched := extend(cmd.Context(), in.Window); {
+			case unfetched == nil:
+				in = inspect.New(w)
+				x, err = a.relate(cmd.Context(), in, ids, about)
+			case err == nil && cmd.Context().Err() == nil:
+				x.Unread = unfetched.Error()
+			default:
+				err = errors.Join(err, unfetched)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		a.label(in.Manifest)
+		if x.Unread != "" {
+			fmt.Fprintln(a.stderr, printableLines(x.Unread))
+		}
+		if a.json {
+			return a.printJSON(x)
+		}
+		a.printWhy(ids[0], ids[1], x)
+		return nil
+	}
 	cmd := &cobra.Command{
 		Use:   "why WINDOW A B",
 		Short: "Say whether one event happened before another, and through which messages",
@@ -30,57 +78,20 @@ func whyCommand(a *app) *cobra.Command {
 The answer is exact for causes that recorded messages carried. A cause can also pass through
 something that is not recorded, such as a database, a client or a file. The answer is concurrent only
 if the hosts' measured clocks prove that none did, and is otherwise unknown.`,
-		Args:   cobra.ExactArgs(3),
-		PreRun: func(*cobra.Command, []string) { a.narrow = about == "" },
-		RunE: a.onWorkerIfOpened(a.withWindow(fetch, func(cmd *cobra.Command, in *inspect.Inspector, args []string) (err error) {
-			var ids [2]format.EventID
-			for i, arg := range args {
-				if ids[i], err = parseEventID(arg); err != nil {
-					return err
-				}
+		Args: cobra.ExactArgs(3),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if w, err := a.open(args[0]); err != nil || !isLarge(w) {
+				return a.onWorkerIfOpened(a.withWindow(fetch, run))(cmd, args)
 			}
-			x, err := relate(cmd.Context(), in, ids, about)
-			// A chain among a lazy window's own processes is proof. Any other answer needs every log.
-			if err == nil && x.Relation == causal.Unknown && lacksLargePlan(in.Window) {
-				x.Unread = "Only the story's processes were read, since the fleet is large. To read the others too, `reprise open` this time, and ask there."
-			} else if in.IsLazy() && (err != nil || x.Relation == causal.Unknown) {
-				if delegated, err := a.delegate(cmd.Context(), in.Window, nil); delegated || err != nil {
-					return err
-				}
-				extend := a.allLogs
-				if about != "" {
-					extend = a.whole
-				}
-				switch w, unfetched := extend(cmd.Context(), in.Window); {
-				case unfetched == nil:
-					in = inspect.New(w)
-					x, err = relate(cmd.Context(), in, ids, about)
-				case err == nil && cmd.Context().Err() == nil:
-					x.Unread = unfetched.Error()
-				default:
-					err = errors.Join(err, unfetched)
-				}
-			}
-			if err != nil {
-				return err
-			}
-			a.label(in.Manifest)
-			if x.Unread != "" {
-				fmt.Fprintln(a.stderr, printableLines(x.Unread))
-			}
-			if a.json {
-				return a.printJSON(x)
-			}
-			a.printWhy(ids[0], ids[1], x)
-			return nil
-		})),
+			return a.inPart(nil, fetch, reads, run)(cmd, args)
+		},
 	}
 	cmd.Flags().StringVar(&about, "about", "", "prefer the messages that hold `TEXT`, and mark the others; this replays the window")
 	return cmd
 }
 
 // relate says how two events stand to each other, and prefers the messages that hold some text, if one is given.
-func relate(ctx context.Context, in *inspect.Inspector, ids [2]format.EventID, about string) (_ *inspect.Explanation, err error) {
+func (a *app) relate(ctx context.Context, in *inspect.Inspector, ids [2]format.EventID, about string) (_ *inspect.Explanation, err error) {
 	var events [2]inspect.Event
 	for i, id := range ids {
 		if events[i], err = in.Event(id); err != nil {
@@ -89,7 +100,9 @@ func relate(ctx context.Context, in *inspect.Inspector, ids [2]format.EventID, a
 	}
 	story := new(inspect.History)
 	if about != "" {
-		if story, err = in.History(ctx, inspect.Search{Text: about}); err != nil {
+		search := inspect.Search{Text: about}
+		a.searchApart(&search)
+		if story, err = in.History(ctx, search); err != nil {
 			return nil, err
 		}
 	}

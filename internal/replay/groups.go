@@ -10,6 +10,8 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+
+	"reprise.dev/reprise/internal/window"
 )
 
 // A group is the goals that must run together, since some regenerate what others read. With no cached reads,
@@ -63,7 +65,18 @@ func (s *session) groupsFor(ctx context.Context, goals []goal) ([][]goal, error)
 	if s.options.batch != nil {
 		return s.options.batch.groups(ctx, goals)
 	}
+	if err := s.window.WillReplay(ctx, goalSegments(goals)); err != nil {
+		return nil, err
+	}
 	return plan(ctx, s.window, goals)
+}
+
+func goalSegments(goals []goal) []*window.Segment {
+	segments := make([]*window.Segment, len(goals))
+	for i, g := range goals {
+		segments[i] = g.segment
+	}
+	return segments
 }
 
 // run does a job, with one group to a core at a time. If the replay leaves the recording, the error is the

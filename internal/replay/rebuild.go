@@ -1,12 +1,16 @@
 package replay
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	tasks "reprise.dev/reprise/internal/task"
+	"reprise.dev/reprise/internal/threshold"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -151,9 +155,26 @@ func (r *Rebuilder) Groups(ctx context.Context, units [][]*window.Segment, progr
 			return nil, err
 		}
 		if !asked { // so no sender has turned out to lack frames since they were traced
-			return g.join(units, readers), g.store(ctx)
+			groups := g.join(units, readers)
+			return groups, cmp.Or(g.store(ctx), tooLong(groups))
 		}
 	}
+}
+
+// tooLong refuses a group of more epochs than one machine can take.
+func tooLong(groups []*Group) error {
+	for _, g := range groups {
+		var seconds int64
+		processes := map[*window.Process]bool{}
+		for _, s := range g.Run {
+			seconds, processes[s.Process] = seconds+(s.To-s.From)/1_000_000, true
+		}
+		if most := threshold.Of.MostOnOneMachine; seconds > most && len(g.Run) > 2*len(processes) {
+			return tasks.Mistake(fmt.Errorf("no cache has what %d processes read from each other, so one machine must replay them all, and that is too much for it; ask about at most %v",
+				len(processes), time.Duration(most/int64(len(processes))/2)*time.Second))
+		}
+	}
+	return nil
 }
 
 // join divides some units, and the readers that were traced from them, into groups.

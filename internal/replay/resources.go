@@ -38,11 +38,7 @@ func footprint(w *window.Window, s *window.Segment) uint64 {
 
 // afford returns the memory that some goals need to run together, or refuses them.
 func (s *session) afford(goals []goal) (need uint64, err error) {
-	segments := make([]*window.Segment, len(goals))
-	for i, g := range goals {
-		segments[i] = g.segment
-	}
-	return Afford(s.window, segments, 0, s.limit)
+	return Afford(s.window, goalSegments(goals), 0, s.limit)
 }
 
 // Afford returns the memory that some segments need to run together, with so much more for each

@@ -142,18 +142,6 @@ func Parsed[T any](ctx context.Context, e *Env, h format.Hash, parse func([]byte
 	})
 }
 
-// Remote returns a window that fetches what is read of it, from a skeleton that was shared. Fetched is told how each fetch goes.
-func (e *Env) Remote(ctx context.Context, skeleton window.Skeleton, fetched func(chunks, of uint64)) (*window.Remote, error) {
-	dir, err := e.Dir()
-	if err != nil {
-		return nil, err
-	}
-	sourceOf := func(ctx context.Context, m *window.Manifest) (window.Source, error) {
-		return e.SourceOnce(ctx, m, func(chunks, of int) { fetched(uint64(chunks), uint64(of)) })
-	}
-	return window.OpenRemote(ctx, dir, skeleton, window.Origin{Shared: e.Shared, SourceOf: sourceOf})
-}
-
 // Window returns the window that Dealer.ShareWindow was given. On a worker that is a kept copy, whose cache is kept with it.
 func (e *Env) Window(ctx context.Context, ref WindowRef) (*window.Window, error) {
 	if w, ok := e.dealer.shared.Load(ref); ok {

@@ -25,6 +25,9 @@ type Sizes struct {
 	// LargeWindow is the size, in seconds of one process, from which a window is not fetched whole for a narrow question.
 	// It is about 2 GB. A smaller one is quicker to fetch once, and keep for the next question.
 	LargeWindow int64
+	// MostOnOneMachine is how much of a large window one question may fetch and replay there, in seconds of one process. It is about
+	// 40 GB, and half an hour of eight cores. Beyond it the question is refused, so no build shrinks it.
+	MostOnOneMachine int64
 	// FewestDealt is the size, in events, from which a pull has workers order a window. A smaller one takes a second or two here.
 	FewestDealt uint64
 	// LeastChecked is how many events a stretch of a check has at least, if its epochs are short. It is a few seconds of work.

@@ -13,10 +13,11 @@ var Of = Sizes{
 	MostOnRecorder:   1500,
 	FewHosts:         1,
 
-	LargeWindow:     1,
-	FewestDealt:     1,
-	LeastChecked:    1,
-	MostPartsOfStub: 1,
+	LargeWindow:      1,
+	MostOnOneMachine: 500_000,
+	FewestDealt:      1,
+	LeastChecked:     1,
+	MostPartsOfStub:  1,
 
 	SpareEvents:  1000,
 	FewUnscanned: 1,

@@ -13,10 +13,11 @@ var Of = Sizes{
 	MostOnRecorder:   250_000,
 	FewHosts:         32,
 
-	LargeWindow:     50_000,
-	FewestDealt:     5_000_000,
-	LeastChecked:    4 << 20,
-	MostPartsOfStub: 10_000,
+	LargeWindow:      50_000,
+	MostOnOneMachine: 500_000,
+	FewestDealt:      5_000_000,
+	LeastChecked:     4 << 20,
+	MostPartsOfStub:  10_000,
 
 	SpareEvents:  5_000_000,
 	FewUnscanned: 500_000,

@@ -83,6 +83,9 @@ type serverQuestion struct {
 // An Orderer runs a task, or recalls its result. It is called from several goroutines.
 type Orderer func(context.Context, *OrderTask) (*Ordering, error)
 
+// OnlyLinks reports whether the task follows those of the slices, to link the messages that were long on their way.
+func (t *OrderTask) OnlyLinks() bool { return t.onlyLinks }
+
 // Events counts those that the task reads.
 func (t *OrderTask) Events() (n uint64) {
 	for _, l := range t.logs {

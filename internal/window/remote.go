@@ -7,107 +7,83 @@ import (
 	"sync"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/parallel"
 )
 
-// A task that reads some epochs of a window may follow a message into any other. So it is given a Remote: a window with every
-// segment, whose tables come from its command and whose chunks come from the fleet, as they are read.
+// A large window fits on no machine, and a question about some of its events may follow a message into any other. So the question is
+// given a Remote: a window with every segment, whose tables come from the plan and whose chunks come from the fleet, as they are read.
 //
 // Invariant: a Remote reads as the pulled window does, or else Err says why not. Readers pass over a chunk that they cannot
 // have, as damage that another will report, so no answer may be taken from one before Err has been asked.
 
-// A Skeleton is a plan that has been ordered and cut, with its tables apart. Each is named by its hash.
-type Skeleton struct {
-	Manifest format.Hash
-	Tables   map[int64]format.Hash // by epoch
-}
-
-const tablesLetter = 'E'
-
-// Skeleton encodes a plan, and hands the pieces to share.
-func (m *Manifest) Skeleton(share func([]byte) format.Hash) (k Skeleton, _ error) {
-	epochs := m.Epochs()
-	hashes := make([]format.Hash, len(epochs))
-	parallel.For(len(epochs), func(i int) {
-		e := encoder{format.Version1, tablesLetter}
-		for _, s := range epochs[i].Segments {
-			table := encodeTable(s)
-			s.table = format.Sum(table)
-			e.bytes(table)
-			for _, part := range s.Logs {
-				if e.bool(part.inputs.uploaded); part.inputs.uploaded {
-					e.hash(part.inputs.frame)
-				}
-			}
-		}
-		hashes[i] = share(e)
-	})
-	k.Tables = map[int64]format.Hash{}
-	for i, e := range epochs {
-		k.Tables[e.Number] = hashes[i]
-	}
-	bare, err := m.Bare()
-	k.Manifest = share(bare)
-	return k, err
-}
-
 // An Origin is where a Remote gets what it lacks.
 type Origin struct {
-	Shared   func(context.Context, format.Hash) ([]byte, error)
 	SourceOf func(context.Context, *Manifest) (Source, error)
+	// Frames and Rebuild are as in a Choice. Without them, a segment replays with its senders.
+	Frames  FrameSource
+	Rebuild Rebuild
 }
 
-// A Remote is such a window. It has no frames, and cannot be verified as a whole.
+// A Remote is such a window.
 type Remote struct {
 	*Window
 	ctx    context.Context
 	origin Origin
 	writer *Writer
 
-	tablesOf map[int64]func() error   // each loads one epoch's, once
-	byTable  map[format.Hash]*Segment // never changes
-	planned  sync.Map                 // *Segment, with its Contents, by the window's *Segment
-	owners   sync.Map                 // an owner, by chunk
-	uploads  sync.Map                 // the Part that it is made from, by merged log
+	planned map[SegmentID]*Segment   // the plan's own, which never change
+	byTable map[format.Hash]*Segment // the same, by the names that stand for their tables
+	owners  sync.Map                 // an owner, by chunk
+	uploads sync.Map                 // the Part that it is made from, by merged log
+
+	preparing sync.Mutex
+	framed    map[SegmentID]*Segment // copies of the planned segments that have been given their frames
 
 	mu  sync.Mutex
 	err error
 }
 
-// An owner is a segment of the window's that names a chunk, and what for.
+// An owner is a planned segment that names a chunk, what for, and in which part if it is a log.
 type owner struct {
 	segment *Segment
 	use     use
+	part    int
 }
 
-// OpenRemote keeps what it fetches in an empty folder. The context bounds all that the result does.
-func OpenRemote(ctx context.Context, dir string, k Skeleton, origin Origin) (*Remote, error) {
-	skeleton, err := origin.Shared(ctx, k.Manifest)
-	if err != nil {
-		return nil, err
+// OpenRemote returns the window of a plan that has been ordered and cut, and that will not change. It keeps what it fetches in an
+// empty folder. Hash stands for that of its manifest, and the context bounds all that it does.
+func OpenRemote(ctx context.Context, dir string, plan *Manifest, hash format.Hash, origin Origin) (_ *Remote, err error) {
+	r := &Remote{ctx: ctx, origin: origin, planned: plan.SegmentsByID(), byTable: map[format.Hash]*Segment{}, framed: map[SegmentID]*Segment{}}
+	if r.origin.Rebuild == nil {
+		r.origin.Rebuild = plan.withAllSenders()
 	}
-	bare, err := ParseBare(skeleton)
-	if err != nil {
-		return nil, err
+	m := *plan
+	m.setVersion()
+	m.Cached, m.Processes = origin.Frames != nil, make([]*Process, len(plan.Processes))
+	for i, planned := range plan.Processes {
+		p := *planned
+		p.Segments = make([]*Segment, len(planned.Segments))
+		for j, s := range planned.Segments {
+			bare := *s
+			bare.Contents, bare.table = Contents{}, standIn(s)
+			p.Segments[j], r.byTable[bare.table] = &bare, s
+		}
+		for _, name := range p.Executable {
+			r.owners.Store(name, owner{segment: planned.Segments[0], use: forBinary})
+		}
+		m.Processes[i] = &p
 	}
-	m := bare.Manifest
-	r := &Remote{ctx: ctx, origin: origin, tablesOf: map[int64]func() error{}, byTable: map[format.Hash]*Segment{}}
-	r.Window = &Window{Manifest: m, Hash: k.Manifest, dir: dir, remote: r.chunk}
+	r.Window = &Window{Manifest: &m, Hash: hash, dir: dir, remote: r.chunk, fetcher: r}
 	r.logs.chunk = r.Chunk
 	r.index()
-	for _, e := range m.Epochs() {
-		r.tablesOf[e.Number] = sync.OnceValue(func() error { return r.loadTables(e, k.Tables[e.Number]) })
-		for _, s := range e.Segments {
-			r.byTable[s.table] = s
-		}
-	}
-	for _, p := range m.Processes {
-		for _, name := range p.Executable {
-			r.owners.Store(name, owner{p.Segments[0], forBinary})
-		}
-	}
 	r.writer, err = create(dir)
 	return r, err
+}
+
+// standIn names a segment's table, which is encoded only if it is read.
+func standIn(s *Segment) format.Hash {
+	var e encoder
+	e.uints(uint64(s.Process.ID), s.First)
+	return format.Sum(e)
 }
 
 // Err returns why something could not be fetched, if that is so.
@@ -117,77 +93,79 @@ func (r *Remote) Err() error {
 	return r.err
 }
 
-func (r *Remote) loadTables(e Epoch, name format.Hash) error {
-	tables, err := r.origin.Shared(r.ctx, name)
-	if err != nil {
-		return err
+// note remembers the first failure, and returns its argument.
+func (r *Remote) note(err error) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.err == nil {
+		r.err = err
 	}
-	d := newDecoder(tables, tablesLetter)
-	for _, s := range e.Segments {
-		planned, table := *s, d.bytes()
-		if planned.Contents, err = parseTable(s, table); err != nil {
-			return damagedChunk(name, err)
+	return err
+}
+
+// tableOf encodes that of a planned segment or of its copy, and notes where its chunks come from.
+func (r *Remote) tableOf(s *Segment) []byte {
+	merged, planned := *s, r.planned[s.ID()]
+	merged.Logs = slices.Clone(s.Logs)
+	for i := range merged.Logs {
+		part := &merged.Logs[i]
+		if part.inputs.uploaded {
+			stored := *part
+			part.Chunk = mergedName(stored.stored())
+			r.uploads.Store(part.Chunk, stored)
 		}
-		merged := planned
-		merged.Logs = slices.Clone(planned.Logs)
-		for i := range planned.Logs {
-			if part := &planned.Logs[i]; d.bool() {
-				part.inputs = inputs{uploaded: true, frame: d.hash()}
-				merged.Logs[i].Chunk, table = mergedName(part.Chunk, part.inputs.frame), nil
-				r.uploads.Store(merged.Logs[i].Chunk, *part)
-			}
-		}
-		if table == nil {
-			table = encodeTable(&merged)
-		}
-		merged.eachName(func(name *format.Hash, u use) { r.owners.Store(*name, owner{s, u}) })
-		r.planned.Store(s, &planned)
-		r.overlay.chunks.Store(s.table, table)
+		r.owners.Store(part.Chunk, owner{planned, forLog, i})
 	}
-	return d.end()
+	for _, name := range s.Image {
+		r.owners.Store(name, owner{segment: planned, use: forImage})
+	}
+	return encodeTable(&merged)
 }
 
 // chunk is the window's way to one that is not in memory.
-func (r *Remote) chunk(name format.Hash) (chunk []byte, err error) {
-	defer func() {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		if r.err == nil {
-			r.err = err
-		}
-	}()
+func (r *Remote) chunk(name format.Hash) ([]byte, error) {
 	if s := r.byTable[name]; s != nil {
-		if err := r.tablesOf[s.Epoch](); err != nil {
+		table, _ := r.overlay.chunks.LoadOrStore(name, r.tableOf(s)) // it may have been given frames meanwhile
+		return table.([]byte), nil
+	}
+	chunk, ok, err := r.fetched(name)
+	if o, owned := r.owners.Load(name); !ok && owned {
+		if err := r.fetch(r.ctx, r.following(o.(owner))); err != nil {
 			return nil, err
 		}
-		return r.Chunk(name)
+		chunk, ok, err = r.fetched(name)
 	}
-	if chunk, ok, err := r.fetched(name); ok {
-		return chunk, err
+	if !ok {
+		err = damagedChunk(name, errors.New("no table names it"))
 	}
-	if o, ok := r.owners.Load(name); ok {
-		if err := r.fetchAllOf(o.(owner)); err != nil {
-			return nil, err
-		}
-	}
-	if chunk, ok, err := r.fetched(name); ok {
-		return chunk, err
-	}
-	return nil, damagedChunk(name, errors.New("no table names it"))
+	return chunk, r.note(err)
 }
 
-// fetchAllOf gets a segment's whole log, image or binary, since a reader of one chunk is likely to read the next.
-func (r *Remote) fetchAllOf(o owner) error {
-	isWanted := func(Part) bool { return o.use == forLog }
-	return r.fetch(map[*Segment]func(Part) bool{o.segment: isWanted}, func(s *Segment) []format.Hash {
-		switch o.use {
-		case forImage:
-			return s.Image
-		case forBinary:
-			return s.Process.Executable
+// following returns what to fetch for a chunk: a whole image or binary, or some parts of a log. Those are more, the further the log has been read.
+func (r *Remote) following(o owner) *Segment {
+	s := o.segment
+	switch o.use {
+	case forImage:
+		return s.with(s.Image, nil)
+	case forBinary:
+		return s.with(s.Process.Executable, nil)
+	}
+	const least, growth = 2, 4
+	read := 0
+	for _, part := range slices.Backward(s.Logs[:o.part]) {
+		if _, here := r.writer.packs.Fetched(part.Chunk); !here {
+			break
 		}
-		return nil
-	})
+		read++
+	}
+	return s.with(nil, s.Logs[o.part:min(o.part+max(least, growth*read), len(s.Logs))])
+}
+
+// with returns a copy of a planned segment that names only some chunks.
+func (s *Segment) with(pieces []format.Hash, logs []Part) *Segment {
+	c := *s
+	c.Image, c.Logs = pieces, logs
+	return &c
 }
 
 // fetched returns a chunk, and whether it has been fetched.
@@ -212,44 +190,98 @@ func (r *Remote) fetched(name format.Hash) (_ []byte, ok bool, _ error) {
 	return chunk, true, err
 }
 
-// fetch gets the chosen parts of some segments' logs, or all of them where the choice is nil. More says what else to get of each.
-func (r *Remote) fetch(chosen map[*Segment]func(Part) bool, more func(*Segment) []format.Hash) error {
+// fetch gets all that some planned segments name, and does not yet have.
+func (r *Remote) fetch(ctx context.Context, segments ...*Segment) error {
 	wanted := &Manifest{From: r.From, To: r.To, Clocks: r.Clocks}
-	for s, isWanted := range chosen {
-		if err := r.tablesOf[s.Epoch](); err != nil {
+	for _, s := range segments {
+		wanted.Processes = append(wanted.Processes, &Process{Process: s.Process.Process, Segments: []*Segment{s}})
+	}
+	source := func(ctx context.Context, names []format.Hash, put func([]format.Hash, [][]byte) error) error {
+		source, err := r.origin.SourceOf(ctx, wanted)
+		if err != nil {
 			return err
 		}
-		stored, _ := r.planned.Load(s)
-		c := *stored.(*Segment)
-		c.Image, c.Logs = nil, slices.DeleteFunc(slices.Clone(c.Logs), func(p Part) bool { return isWanted != nil && !isWanted(p) })
-		if more != nil {
-			c.Image = more(stored.(*Segment))
-		}
-		wanted.Processes = append(wanted.Processes, &Process{Process: s.Process.Process, Segments: []*Segment{&c}})
+		return source(ctx, names, put)
 	}
-	source, err := r.origin.SourceOf(r.ctx, wanted)
-	if err != nil {
-		return err
-	}
-	return r.writer.fetchNew(r.ctx, source, func(want func(*format.Hash, use)) {
+	return r.note(r.writer.fetchNew(ctx, source, func(want func(*format.Hash, use)) {
 		for _, p := range wanted.Processes {
 			for name := range p.PlannedChunks {
 				want(&name, forLog)
 			}
 		}
-	})
+	}))
 }
 
-// PrefetchLogs gets every log of some time, and of a few seconds around it.
-func (r *Remote) PrefetchLogs(from, to int64) error { return r.fetch(r.around(from, to), nil) }
+// IsRemote reports whether the window fetches what is read of it.
+func (w *Window) IsRemote() bool { return w.fetcher != nil }
 
-func (r *Remote) around(from, to int64) map[*Segment]func(Part) bool {
-	const margin = 3_000_000
-	chosen := map[*Segment]func(Part) bool{}
-	for _, s := range r.segments() {
-		if s.To >= from-margin && s.From <= to+margin {
-			chosen[s] = func(p Part) bool { return p.To >= from-margin && p.To <= to+margin }
+// FetchError is the Err of a Remote's window, and nil for any other.
+func (w *Window) FetchError() error {
+	if w.fetcher == nil {
+		return nil
+	}
+	return w.fetcher.Err()
+}
+
+// WillRead says that some processes' logs of some time are about to be read. A Remote fetches them all at once.
+func (w *Window) WillRead(processes []*Process, from, to int64) error {
+	r := w.fetcher
+	if r == nil {
+		return nil
+	}
+	var wanted []*Segment
+	for _, p := range processes {
+		for _, s := range p.Segments {
+			if s.To >= from && s.From <= to {
+				planned := r.planned[s.ID()]
+				first := planned.Reaching(from)
+				wanted = append(wanted, planned.with(nil, planned.Logs[first:min(planned.Reaching(to)+1, len(planned.Logs))]))
+			}
 		}
 	}
-	return chosen
+	return r.fetch(r.ctx, wanted...)
+}
+
+// WillReadAll is WillRead for the whole logs of some segments.
+func (w *Window) WillReadAll(segments []*Segment) error {
+	r := w.fetcher
+	if r == nil {
+		return nil
+	}
+	wanted := make([]*Segment, len(segments))
+	for i, s := range segments {
+		wanted[i] = r.planned[s.ID()].with(nil, r.planned[s.ID()].Logs)
+	}
+	return r.fetch(r.ctx, wanted...)
+}
+
+// WillReplay says that some segments are about to be replayed. A Remote fetches them all at once, with what they need to run alone.
+func (w *Window) WillReplay(ctx context.Context, segments []*Segment) error {
+	r := w.fetcher
+	if r == nil {
+		return nil
+	}
+	r.preparing.Lock()
+	defer r.preparing.Unlock()
+	copyOf := func(id SegmentID) *Segment {
+		if s := r.planned[id]; r.framed[id] == nil {
+			r.framed[id] = s.with(s.Image, slices.Clone(s.Logs))
+		}
+		return r.framed[id]
+	}
+	var chosen, wanted []*Segment
+	for _, s := range segments {
+		chosen = append(chosen, copyOf(s.ID()))
+	}
+	held, err := r.writer.closure(ctx, Choice{Frames: r.origin.Frames, Rebuild: r.origin.Rebuild}, copyOf, chosen)
+	if err != nil {
+		return r.note(err)
+	}
+	for s := range held {
+		r.overlay.chunks.Store(standIn(s), r.tableOf(s))
+		planned := r.planned[s.ID()]
+		all := contentsOf([]*Segment{planned}, true)
+		wanted = append(wanted, planned.with(all.Image, all.Logs))
+	}
+	return r.fetch(ctx, wanted...)
 }

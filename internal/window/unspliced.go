@@ -21,7 +21,7 @@ func (w *Window) Unspliced(fill func(view *Window) (changed bool, err error)) (*
 	if w.unspliced != nil {
 		return w.unspliced, nil
 	}
-	view := &Window{Manifest: w.Manifest, Hash: w.Hash, dir: w.dir, packs: w.packs, remote: w.remote, processes: w.processes, lives: w.lives}
+	view := &Window{Manifest: w.Manifest, Hash: w.Hash, dir: w.dir, packs: w.packs, remote: w.remote, fetcher: w.fetcher, processes: w.processes, lives: w.lives}
 	view.logs.chunk, view.unspliced = view.Chunk, view
 	changed, err := fill(view)
 	if err != nil {

@@ -31,8 +31,11 @@ type Sizes struct {
 	Cached     int64 `json:"cached_bytes,omitempty"` // frames of the hosts' payload caches
 }
 
-// Verify checks the hash of every chunk.
+// Verify checks the hash of every chunk. A Remote checks each as it fetches it.
 func (w *Window) Verify(ctx context.Context) error {
+	if w.IsRemote() {
+		return nil
+	}
 	_, err := w.Measure(ctx)
 	return err
 }

@@ -45,6 +45,7 @@ type Window struct {
 	verified  sync.Map // by name, the Hash of each extension that was found sound
 	packs     *packs.Reader
 	remote    func(format.Hash) ([]byte, error) // in a Remote, it takes the place of packs
+	fetcher   *Remote                           // and this is it
 	processes map[format.ProcessID]*Process
 	lives     map[string][]*Process
 	logs      cache

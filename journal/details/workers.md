@@ -12,14 +12,14 @@ These are the thresholds and rare cases behind [workers.md](../../docs/workers.m
 | `history -o` | A task for each of the story's processes, in its own cluster. A worker of the config's first cluster leads: it gets their logs, and one memory image from each of the first 40. The command's folder gets a [stub](../../docs/searching.md#lazy-windows) that leads later commands there. It waits only 2 s for a worker, and so does not start one. |
 | `state`, `trace`, and each command of `step` | One task, on the worker that has the window. It keeps the process and Delve for the next. A history's `trace` has each further process replayed in its own cluster. A window that holds its processes is asked where it is. |
 | `events`, `find`, `why`, `races`, `export`, `history W` | One task, on a worker of the config's first cluster. It fetches the whole window, and keeps it. The output comes as it is made. |
-| `why`, and `events` with `--from` and `--to`, on an opened window of 50,000 process-seconds or more | The same, but it fetches only what it reads. Output's text takes a replay of its epoch, which `--no-text` spares. |
+| The same, on a window of 50,000 process-seconds or more | That task [fetches only what it reads](../reading-a-large-window.md), and deals a search's replays. |
 | `rerun --symptom`, `explain` | Given a history's stub, one task on the worker that has its window, which [keeps the story](../../docs/rerun.md#one-story-at-a-time). The rerun's window is sent back. |
 
 One worker of the config's first cluster **leads** a `replay` or a `check`: it reads the window's summaries, and deals the tasks. The command only lends keys and gets the answer.
-A host's tasks go to one worker, which keeps their chunks. So run `check` and `replay` at the same time: they share the plan and the chunks, and each fills the other's waits.
+A host's tasks go to one worker, which keeps their chunks. So run `check` and `replay` at the same time: they share the chunks, and each fills the other's waits.
 
 A segment whose cached reads are gone has them [rebuilt](../rebuilding-reads.md), and runs together with only those senders that have none either. If no host has an epoch any more, one worker replays all of it.
-A cluster with no worker has its tasks run by another's, and so has a busy one with `replay --any-cluster`. With no worker at all, the command fetches the window and does the work itself.
+A cluster with no worker has its tasks run by another's. With no worker at all, the command fetches the window and does the work itself.
 
 A worker's folder on tmpfs counts against the same memory limit as what it keeps.
 

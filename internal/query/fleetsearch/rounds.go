@@ -29,12 +29,15 @@ type rounds struct {
 	*Spread
 	catalog.Order
 	text      string // or "" if only a tracer listens
+	traced    traced
+	isWide    bool // it has many more processes than the workers have cores
 	running   *errgroup.Group
 	rebuilder *replay.Rebuilder
 
 	mu    sync.Mutex
 	alone map[*hearing]bool // those that await the end of their first replay, or of an earlier hearing
 	next  []*hearing        // those of the round that is being gathered
+	found int               // events, in all answers so far
 
 	rebuilding sync.Mutex // is held while a round finds out which hearings it needs
 }
@@ -46,6 +49,10 @@ const gatherFor = 300 * time.Millisecond
 func (r *rounds) settle(ctx context.Context, all []*hearing, earlier map[*hearing]*hearing) error {
 	r.rebuilder, r.alone = replay.NewRebuilder(r.dealer, r.Plan), map[*hearing]bool{}
 	r.running, ctx = errgroup.WithContext(ctx)
+	const widePerCore = 4
+	if r.isWide = r.text != "" && len(all) > widePerCore*r.dealer.Cores(); r.isWide {
+		r.traced = max(r.traced, tracesFound)
+	}
 	var fresh []*bundle
 	var following, uncached []*hearing
 	for _, h := range all {
@@ -67,9 +74,26 @@ func (r *rounds) settle(ctx context.Context, all []*hearing, earlier map[*hearin
 	for _, h := range following {
 		r.running.Go(func() error { return r.follow(ctx, h, earlier[h]) })
 	}
-	r.running.Go(func() error { return r.deal(ctx, fresh, r.concludeAlone) })
+	r.running.Go(func() error { return r.deal(ctx, r.byHost(fresh), r.concludeAlone) })
 	r.running.Go(func() error { return r.rebuild(ctx, uncached) })
 	return r.running.Wait()
+}
+
+// byHost joins the bundles of each host, if the order is wide. Their logs are in the same chunks, which are so fetched once.
+func (r *rounds) byHost(all []*bundle) (joined []*bundle) {
+	if !r.isWide {
+		return all
+	}
+	of := map[hostid.ID]*bundle{}
+	for _, b := range all {
+		host := b.hearings[0].process().HostID()
+		if of[host] == nil {
+			of[host] = new(bundle)
+			joined = append(joined, of[host])
+		}
+		of[host].hearings, of[host].Run = append(of[host].hearings, b.hearings...), append(of[host].Run, b.Run...)
+	}
+	return joined
 }
 
 func (h *hearing) isAnswered() bool {
@@ -210,7 +234,7 @@ func segmentsOf(hearings []*hearing) (segments []*window.Segment) {
 
 func (r *rounds) taskOf(b *bundle) (t task.Task[order], err error) {
 	first := b.hearings[0]
-	o := order{Supply: b.Supply, Text: r.text, Decoded: r.search.Decoded, From: first.from, To: first.to, ImagesAt: map[window.SegmentID][]int64{}}
+	o := order{Supply: b.Supply, Text: r.text, Decoded: r.search.Decoded, Most: r.search.Most, Traced: r.traced, From: first.from, To: first.to, ImagesAt: map[window.SegmentID][]int64{}}
 	for _, h := range b.hearings {
 		var ids []window.SegmentID
 		for _, s := range h.segments {
@@ -230,6 +254,9 @@ func (r *rounds) taskOf(b *bundle) (t task.Task[order], err error) {
 	}
 	o.Excerpt, err = r.Plan.Excerpt(b.Run, nil)
 	t.Args, t.Name, t.Cluster, t.Cores = o, fmt.Sprint(first.process().Event(first.segments[0].Checkpoint)), first.process().Cluster, len(b.Run)
+	if r.isWide { // other tasks keep the other cores busy
+		t.Cores = len(b.hearings)
+	}
 	return t, err
 }
 
@@ -269,6 +296,9 @@ func (r *rounds) deal(ctx context.Context, bundles []*bundle, conclude func(cont
 			if len(result.Uncached) == 0 && len(result.Answers) != len(b.hearings) {
 				return errors.New("a worker did not answer for each process that it was asked about")
 			}
+			if err := r.count(result.Answers); err != nil {
+				return err
+			}
 			for j, h := range b.hearings {
 				if len(result.Uncached) == 0 {
 					conclude(ctx, h, &result.Answers[j], nil)
@@ -280,6 +310,19 @@ func (r *rounds) deal(ctx context.Context, bundles []*bundle, conclude func(cont
 		},
 		Progress: r.counter(),
 	})
+}
+
+// count refuses more finds than the search may have.
+func (r *rounds) count(answers []answer) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, a := range answers {
+		r.found += len(a.Finds.Found)
+	}
+	if most := r.search.Most; most > 0 && r.found > most {
+		return crowded(most)
+	}
+	return nil
 }
 
 // counter returns a function that adds the progress of one list of tasks to the command's.

@@ -29,7 +29,7 @@ import (
 // A Spread has the processes of one command replayed on a fleet's workers. It must be closed.
 type Spread struct {
 	dealer *task.Dealer
-	search inspect.Search // its Text, Decoded and Progress
+	search inspect.Search // its Text, Decoded, Most and Progress
 
 	ctx     context.Context
 	cancel  context.CancelFunc

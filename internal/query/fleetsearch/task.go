@@ -2,6 +2,7 @@ package fleetsearch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -26,11 +27,22 @@ type order struct {
 	Text     string // or "" if only a tracer listens
 	Decoded  bool
 	From, To int64
+	Most     int // as in a Search
+	Traced   traced
 	// Describers has the binary whose types serve each goal's build, if the search needs types.
 	Describers map[string]window.Process
 	// ImagesAt is as in replay.Options. The images are sent back.
 	ImagesAt map[window.SegmentID][]int64
 }
+
+// traced says of which processes an answer has what a tracer needs. That is most of its size.
+type traced int
+
+const (
+	tracesAll   traced = iota
+	tracesFound        // those in which the text is
+	tracesNone
+)
 
 // An outcome is its result. It has either Uncached or an answer for each process.
 type outcome struct {
@@ -94,7 +106,9 @@ func (o *order) hear(ctx context.Context, env *task.Env, x *replay.Excerpt) ([]a
 		options.Only = func(s *window.Segment) bool { return slices.Contains(goals, s) }
 		options.Progress = func(done, total uint64) { env.Progress(total+3*done, 4*total) }
 		options.Remember, options.ImagesAt = len(o.ImagesAt) > 0, func(s *window.Segment) []int64 { return o.ImagesAt[s.ID()] }
-		options, heard = trace.Listen(options, goals)
+		if o.Traced != tracesNone {
+			options, heard = trace.Listen(options, goals)
+		}
 		return x.Observe(ctx, options)
 	}
 	var finds map[format.ProcessID]inspect.Finds
@@ -102,10 +116,12 @@ func (o *order) hear(ctx context.Context, env *task.Env, x *replay.Excerpt) ([]a
 	if o.Text == "" {
 		err = run(ctx, nil, replay.Options{})
 	} else {
-		search := inspect.Search{Text: o.Text, Decoded: o.Decoded, From: o.From, To: o.To, Replay: run}
+		search := inspect.Search{Text: o.Text, Decoded: o.Decoded, From: o.From, To: o.To, Most: o.Most, Replay: run}
 		finds, err = inspect.FindApart(ctx, x.Window, search, goals, func(p *window.Process) ([]byte, error) { return o.describerOf(ctx, env, x, p) })
 	}
-	if err != nil {
+	if errors.Is(err, inspect.ErrCrowded) {
+		return nil, crowded(o.Most)
+	} else if err != nil {
 		return nil, err
 	}
 	answers := make([]answer, len(o.Goals))
@@ -113,7 +129,7 @@ func (o *order) hear(ctx context.Context, env *task.Env, x *replay.Excerpt) ([]a
 		a, process := &answers[i], ids[0].Process
 		a.Finds, a.Heard = finds[process], map[window.SegmentID][]byte{}
 		for _, s := range goals {
-			if s.Process.ID != process {
+			if s.Process.ID != process || o.Traced == tracesNone || o.Traced == tracesFound && len(a.Finds.Found) == 0 {
 				continue
 			}
 			a.Heard[s.ID()] = heard(s)

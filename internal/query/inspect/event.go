@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -122,10 +123,11 @@ type Inspector struct {
 	types map[*window.Process]*schema.Schema // in place of schemas, if the window has no binaries
 
 	processClocks func() []window.Clock
-	schemas       sync.Map // for each binary, a function that scans it once
-	statements    sync.Map // for each segment, a function that scans its checkpoint once
-	waited        sync.Map // for each segment, a function that finds its waitedLines once
-	uncertain     sync.Map // for each slice of time, a function that finds its uncertainSpans once
+	schemas       sync.Map    // for each binary, a function that scans it once
+	statements    sync.Map    // for each segment, a function that scans its checkpoint once
+	waited        sync.Map    // for each segment, a function that finds its waitedLines once
+	uncertain     sync.Map    // for each slice of time, a function that finds its uncertainSpans once
+	marksAll      atomic.Bool // see willMark
 }
 
 // New returns an Inspector.

@@ -50,6 +50,10 @@ func (in *Inspector) EventBatches(ctx context.Context, q Query, each func([]Even
 	if err != nil {
 		return err
 	}
+	in.willMarkBetween(q.From, q.To)
+	if err := in.WillRead(processes, q.From, until(q.To)); err != nil {
+		return err
+	}
 	scan := Scan{Window: in.Window, Processes: processes, Keep: func(_ *window.Segment, r *abi.Record) bool { return q.wants(KindOf(r)) }}
 	if slices.Equal(q.Kinds, []Kind{Fault}) {
 		scan.Skip = func(p *window.Part, _ bool) bool { return p.Faults == 0 }

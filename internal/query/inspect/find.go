@@ -36,6 +36,8 @@ type Search struct {
 	ImagesAt func(*window.Segment) []int64
 	Progress func(done, total uint64)
 	Replay   Replayer
+	// Apart, if set, searches some segments elsewhere, as FindApart does, and Find and History then replay nothing.
+	Apart func(context.Context, Search, []*window.Segment) ([]*Finds, error)
 
 	tally *tally // nil if nobody asks what was covered
 }
@@ -92,6 +94,9 @@ func (in *Inspector) find(ctx context.Context, q Search, each func([]Message) er
 	choose, err := in.chooser(q.Processes, q.From, q.To)
 	if err != nil {
 		return err
+	}
+	if q.Apart != nil {
+		return in.findApart(ctx, q, choose, each)
 	}
 	var waiting []*eventContent
 	var seams seams
@@ -151,6 +156,11 @@ func (in *Inspector) unlinked(found []*eventContent) ([]Message, error) {
 	if len(found) == 0 {
 		return nil, nil
 	}
+	times := map[int64]bool{}
+	for _, u := range found {
+		times[u.record.Time/uncertainSlice] = true
+	}
+	in.willMark(int64(len(times)))
 	messages, errs := make([]Message, len(found)), make([]error, len(found))
 	parallel.For(len(found), func(i int) {
 		messages[i], errs[i] = in.describeContent(found[i])

@@ -2,7 +2,10 @@ package inspect
 
 import (
 	"context"
+	"math"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"reprise.dev/reprise/internal/causal"
 	"reprise.dev/reprise/internal/format"
@@ -140,21 +143,58 @@ func (in *Inspector) attach(all []Found) (contents []*eventContent, _ error) {
 }
 
 // take puts what was found elsewhere in the place of all that the trail has found.
-func (t *trail) take(all []*Finds) error {
-	t.found, t.seams, t.tally = nil, seams{}, new(tally)
+func (t *trail) take(all []*Finds) (err error) {
+	t.seams, t.tally = seams{}, new(tally)
 	clear(t.searched)
 	for _, finds := range all {
-		found, err := t.in.attach(finds.Found)
-		if err != nil {
-			return err
-		}
-		t.found = slices.Concat(t.found, found)
 		for _, last := range finds.Searched {
 			t.searched[last] = [2]int64{t.from, t.to}
 		}
+	}
+	t.found, err = t.in.attachAll(all, t.tally)
+	return err
+}
+
+// attachAll is attach for the finds of any processes. It adds what they did not cover to a tally.
+func (in *Inspector) attachAll(all []*Finds, uncovered *tally) ([]*eventContent, error) {
+	const atOnce = 64 // each may wait for its log to be fetched
+	var attaching errgroup.Group
+	attaching.SetLimit(atOnce)
+	found := make([][]*eventContent, len(all))
+	for i, finds := range all {
+		attaching.Go(func() (err error) {
+			found[i], err = in.attach(finds.Found)
+			return err
+		})
 		for _, u := range finds.Uncovered {
-			t.tally.add(u.Reason, u.First[0], u.Count)
+			uncovered.add(u.Reason, u.First[0], u.Count)
 		}
 	}
-	return nil
+	err := attaching.Wait()
+	return slices.Concat(found...), err
+}
+
+func (in *Inspector) segments(choose func(*window.Segment) bool) (chosen []*window.Segment) {
+	for _, p := range in.Processes {
+		chosen = append(chosen, slices.DeleteFunc(slices.Clone(p.Segments), func(s *window.Segment) bool { return !choose(s) })...)
+	}
+	return chosen
+}
+
+// findApart is find for a Search that has Apart.
+func (in *Inspector) findApart(ctx context.Context, q Search, choose func(*window.Segment) bool, each func([]Message) error) error {
+	all, err := q.Apart(ctx, q, in.segments(choose))
+	if err != nil {
+		return err
+	}
+	found, err := in.attachAll(all, q.tally)
+	if err != nil {
+		return err
+	}
+	found = slices.DeleteFunc(found, func(u *eventContent) bool { return u.linking })
+	messages, err := in.messages(inTextOrder(found, math.MaxInt64, until(q.To)))
+	if err != nil {
+		return err
+	}
+	return each(messages)
 }

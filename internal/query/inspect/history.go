@@ -107,6 +107,11 @@ func (t *trail) extend(ctx context.Context, stretch Stretch) error {
 		t.ImagesAt = t.hosts.Moments
 	}
 	t.in, t.from, t.to = in, max(from, t.From), min(to, until(t.To))
+	if t.Apart != nil { // it is asked for all that has been searched, since a text may lie across two segments
+		stretch.Finds = func() ([]*Finds, error) {
+			return t.Apart(ctx, t.Search, in.segments(func(s *window.Segment) bool { return held(s) && choose(s) }))
+		}
+	}
 	if stretch.Finds != nil {
 		go in.ScanBinaries()
 		all, err := stretch.Finds()

@@ -44,6 +44,9 @@ func (in *Inspector) decodeSeams(ctx context.Context, chosen func(*window.Segmen
 			}
 		}
 	}
+	if err := in.WillReadAll(segments); err != nil {
+		return nil, err
+	}
 	usesStore, failures := make([]bool, len(segments)), make([]error, len(segments))
 	parallel.For(len(segments), func(i int) { usesStore[i], failures[i] = in.needsReplay(segments[i], IsRaw) })
 	if err := cmp.Or(failures...); err != nil || !slices.Contains(usesStore, true) {

@@ -48,6 +48,9 @@ func (in *Inspector) addTexts(ctx context.Context, texts map[causal.ID]regenerat
 	var mu sync.Mutex
 	var failure error
 	segments, wires := slices.Collect(maps.Keys(r.segments)), map[*window.Segment]*Wires{}
+	if err := in.WillReadAll(segments); err != nil {
+		return err
+	}
 	parallel.For(len(segments), func(i int) {
 		found, err := in.needsReplay(segments[i], isWanted)
 		mu.Lock()

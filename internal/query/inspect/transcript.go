@@ -62,6 +62,7 @@ func (in *Inspector) Transcribe(ctx context.Context, q Transcript, each func(*Li
 	if q.To != 0 {
 		t.to = q.To
 	}
+	in.willMarkBetween(t.from, t.to)
 	chosen := func(s *window.Segment) bool {
 		return s.From <= t.to && s.To >= t.from && slices.Contains(processes, s.Process)
 	}

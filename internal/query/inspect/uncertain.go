@@ -7,6 +7,7 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/threshold"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -36,6 +37,23 @@ func (u uncertainSpans) until(p format.ProcessID, seq uint64) int64 {
 	}
 	return 0
 }
+
+// willMark says in how many slices of time events are about to be marked. Each takes every process's log of that time, and a little
+// more. If a Remote would have to fetch too much for that, then every event is marked from now on.
+func (in *Inspector) willMark(slices int64) {
+	const secondsRead = uncertainSlice/1_000_000 + 2
+	if in.IsRemote() && slices*secondsRead*int64(len(in.Processes)) > threshold.Of.MostOnOneMachine {
+		in.marksAll.Store(true)
+	}
+}
+
+// willMarkBetween is willMark for the events of some time. Either end may be 0.
+func (in *Inspector) willMarkBetween(from, to int64) {
+	in.willMark(min(until(to), in.To)/uncertainSlice - max(from, in.From)/uncertainSlice + 1)
+}
+
+// MarksAll reports whether events are marked as uncertain without a look at the other processes' logs, which are too many to fetch.
+func (in *Inspector) MarksAll() bool { return in.marksAll.Load() }
 
 // MarkOrder sets an event's OrderUncertain and WaitedFrom.
 func (in *Inspector) MarkOrder(e *Event) error {
@@ -74,7 +92,10 @@ func (in *Inspector) findUncertainAhead(finding *sync.WaitGroup, after, through 
 func (in *Inspector) findUncertain(from, through int64) (uncertainSpans, error) {
 	// Spans end on a multiple of grain, so that a busy process has few.
 	const grain = 10_000
-	uncertainty, spans := in.uncertaintyIn(from, through), uncertainSpans{}
+	uncertainty, spans := int64(math.MaxInt64), uncertainSpans{}
+	if !in.MarksAll() {
+		uncertainty = in.uncertaintyIn(from, through)
+	}
 	if uncertainty > widestTraced {
 		for _, p := range in.Processes {
 			spans[p.ID] = []uncertainSpan{{until: math.MaxInt64}}
@@ -82,6 +103,9 @@ func (in *Inspector) findUncertain(from, through int64) (uncertainSpans, error) 
 		return spans, nil
 	}
 	since := from - uncertainty - grain
+	if err := in.WillRead(in.Processes, since, through+uncertainty); err != nil {
+		return nil, err
+	}
 	held, err := in.heldCalls(from, through+uncertainty)
 	if err != nil {
 		return nil, err

@@ -25,8 +25,9 @@ type Fetcher struct {
 	Extend func(ctx context.Context, lazy *window.Window, name string, wanted func(*window.Segment) bool) (*window.Window, error)
 	// ExtendImageless is the same for an extension that is Imageless.
 	ExtendImageless func(ctx context.Context, lazy *window.Window, name string, wanted func(*window.Segment) bool) (*window.Window, error)
-	// AllLogs returns the extension of a lazy window that has every log, for a Tracer's Whole. It may be nil.
-	AllLogs func(ctx context.Context, lazy *window.Window) (*window.Window, error)
+	// AllLogs returns a window that has every log of a lazy one's time, for a Tracer's Whole. It may be nil.
+	// Done is called once that has been read, and returns why some of it could not be.
+	AllLogs func(ctx context.Context, lazy *window.Window) (_ *window.Window, done func() error, _ error)
 	// Source returns that of a lazy window's plan, from which a few logs are read to see where a proxy passed a request. It may be nil.
 	Source   func(lazy *window.Window, plan *window.Manifest) window.Source
 	Progress func(done, total uint64) // as a Tracer's
@@ -71,10 +72,16 @@ func (f Fetcher) Prepare(ctx context.Context, in *inspect.Inspector) {
 
 // Ask calls ask with a Tracer of w, which is lazy or one of its extensions. It fetches those of the traces' needs
 // that pass a test, if any can be fetched, and asks again. It returns the window that was asked last.
-func (f Fetcher) Ask(ctx context.Context, lazy, w *window.Window, fetches func(Need) bool, ask func(*Tracer) error) (*inspect.Inspector, error) {
+func (f Fetcher) Ask(ctx context.Context, lazy, w *window.Window, fetches func(Need) bool, ask func(*Tracer) error) (_ *inspect.Inspector, failure error) {
 	chosen := map[format.EventID]bool{}
 	latest := cmp.Or(f.shared, new(sharedTracer))
 	var logs *Tracer
+	var doneWithLogs func() error
+	defer func() {
+		if logs != nil {
+			failure = cmp.Or(doneWithLogs(), failure)
+		}
+	}()
 	known := loadReceivers(lazy)
 	for {
 		tracer := latest.of(inspect.New(w))
@@ -96,7 +103,7 @@ func (f Fetcher) Ask(ctx context.Context, lazy, w *window.Window, fetches func(N
 		name, grows, err := chooseNeeded(lazy, w, tracer.Needs, fetches, chosen)
 		if err == nil && !grows && tracer.NeedsLogs && logs == nil && f.AllLogs != nil {
 			var all *window.Window
-			if all, err = f.AllLogs(ctx, lazy); err != nil {
+			if all, doneWithLogs, err = f.AllLogs(ctx, lazy); err != nil {
 				return nil, err
 			}
 			logs = New(inspect.New(all))

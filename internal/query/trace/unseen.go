@@ -1,12 +1,14 @@
 package trace
 
 import (
+	"cmp"
 	"slices"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/kernel"
+	"reprise.dev/reprise/internal/threshold"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -93,15 +95,10 @@ func (t *Tracer) serverPorts(s *window.Segment) map[uint16]bool {
 }
 
 // clients returns the segments between two times that pass a test, and that may have used a queue.
-func (t *Tracer) clients(from, to int64, counts func(*window.Segment) bool) (all []*window.Segment) {
-	for _, p := range t.in.Processes {
-		for _, s := range p.Segments {
-			if s.To >= from && s.From <= to && counts(s) && len(t.serverPorts(s)) > 0 {
-				all = append(all, s)
-			}
-		}
-	}
-	return all
+func (t *Tracer) clients(from, to int64, counts func(*window.Segment) bool) []*window.Segment {
+	all := t.segments(func(s *window.Segment) bool { return s.To >= from && s.From <= to && counts(s) })
+	_ = t.in.WillReadAll(all) // the window remembers a failure
+	return slices.DeleteFunc(all, func(s *window.Segment) bool { return len(t.serverPorts(s)) == 0 })
 }
 
 func (t *Tracer) isUnread(s *window.Segment) bool { return t.logs[s] == nil }
@@ -128,13 +125,19 @@ func (t *Tracer) wantClients(n *node) {
 
 // unseenClients returns the times after a producer's in which a process may have taken its record, and that are not searched.
 func (t *Tracer) unseenClients(producer *node) []window.Gap {
+	const tooLate = "it is too much later to be searched"
 	from := producer.first().Time
 	gaps := t.gaps(from, t.in.To)
-	for _, s := range t.unfetchedClients(from, t.in.To) {
+	to := t.in.To
+	if logs := cmp.Or(t.Whole, t).in; logs.IsRemote() && int64(len(logs.Processes))*((to-from)/1_000_000) > threshold.Of.MostOnOneMachine {
+		to = from + reach // the later logs are too many to fetch, so all who may be clients are named at once
+		gaps = append(gaps, window.NewGap(format.Process{Name: "any process"}, to, t.in.To, format.LevelMissing, tooLate))
+	}
+	for _, s := range t.unfetchedClients(from, to) {
 		gaps = append(gaps, gapOf(s, window.NotFetched))
 	}
-	for _, s := range t.clients(from+reach, t.in.To, t.isUnread) {
-		gaps = append(gaps, gapOf(s, "it is too much later to be searched"))
+	for _, s := range t.clients(from+reach, to, t.isUnread) {
+		gaps = append(gaps, gapOf(s, tooLate))
 	}
 	return gaps
 }

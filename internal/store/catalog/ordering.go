@@ -34,24 +34,44 @@ func (r Request) dealsOrder(ctx context.Context, m *window.Manifest) bool {
 	return r.Dealer != nil && (r.opened != nil || m.CountEvents(m.From, m.To) >= threshold.Of.FewestDealt) && (r.OnWorker || r.Dealer.HasWorkers(ctx))
 }
 
+// An orderProgress is how far each task of one stage of ordering has got, as a share of 1.
+type orderProgress struct {
+	mu     sync.Mutex
+	shares []float64
+}
+
+// add counts one more task, and returns the hook for its progress.
+func (p *orderProgress) add(tell func(percent, tasks int)) func(done, total uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	own := len(p.shares)
+	p.shares = append(p.shares, 0)
+	return func(done, total uint64) {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.shares[own] = float64(done) / float64(total)
+		sum := 0.0
+		for _, share := range p.shares {
+			sum += share
+		}
+		tell(int(100*sum)/len(p.shares), len(p.shares))
+	}
+}
+
 func (r Request) orderer() window.Orderer {
 	var mu sync.Mutex
-	var dealt, done int
 	var next time.Time // when another may begin
-	count := func(n *int) {
-		mu.Lock()
-		defer mu.Unlock()
-		if *n++; r.Ordered != nil {
-			r.Ordered(done, dealt)
-		}
-	}
-	return func(ctx context.Context, t *window.OrderTask) (*window.Ordering, error) {
+	stages := map[bool]*orderProgress{false: {}, true: {}}
+	return func(ctx context.Context, t *window.OrderTask) (o *window.Ordering, _ error) {
+		progress := stages[t.OnlyLinks()].add(func(percent, tasks int) {
+			if r.Ordered != nil {
+				r.Ordered(t.OnlyLinks(), percent, tasks)
+			}
+		})
 		encoded, err := t.Encode()
 		if err != nil {
 			return nil, err
 		}
-		count(&dealt)
-		defer count(&done)
 		mu.Lock()
 		wait := max(time.Until(next), 0)
 		next = time.Now().Add(wait + time.Duration(t.Events())*staggerPerEvent)
@@ -65,10 +85,14 @@ func (r Request) orderer() window.Orderer {
 		if n := len(plan.Processes); n > 0 {
 			cluster = plan.Processes[int(binary.LittleEndian.Uint32(key[:]))%n].Cluster
 		}
-		return orderKind.One(ctx, r.Dealer, task.Task[window.EncodedOrderTask]{
+		err = orderKind.Run(ctx, r.Dealer, []task.Task[window.EncodedOrderTask]{{
 			Args: encoded, Name: "order from " + window.Time(plan.From).Format(time.TimeOnly), Cluster: cluster,
 			Weight: t.Events(), Cores: coresToOrder(t.Events()), Leads: true, Priority: task.Prerequisite,
-		})
+		}}, task.Hooks[*window.Ordering]{Progress: progress, Done: func(_ int, found *window.Ordering, _ string) error {
+			o = found
+			return nil
+		}})
+		return o, err
 	}
 }
 
@@ -91,7 +115,8 @@ func order(ctx context.Context, env *task.Env, encoded window.EncodedOrderTask) 
 			return t.Needed(o), nil
 		}
 	}
-	dealer, rounds := env.Fleetwide(), uint64(0)
+	const scale = 1000
+	dealer, rounds, left := env.Fleetwide(), 0, uint64(scale)
 	o, err := t.RunApart(func(setting, common []byte, questions []window.HolderQuestion) ([][]byte, error) {
 		asked := holderArgs{Setting: dealer.Share(setting), IsFirst: rounds == 0}
 		if common != nil {
@@ -106,11 +131,11 @@ func order(ctx context.Context, env *task.Env, encoded window.EncodedOrderTask) 
 			asked.Logs, asked.Asks = q.Logs, q.Asks
 			round[i] = task.Task[holderArgs]{Args: asked, Name: "order " + q.Host, Cluster: q.Cluster, Affinity: q.Host, Weight: q.Events, Priority: priority}
 		}
-		defer func() {
-			rounds++
-			env.Progress(rounds, rounds+2)
-		}()
-		return answers, holderKind.Run(ctx, dealer, round, task.Hooks[[]byte]{Done: func(i int, answer []byte, _ string) error {
+		// Nobody knows how many rounds there will be. Each stands for a third of what is left.
+		before := scale - left
+		left, rounds = left*2/3, rounds+1
+		progress := func(done, total uint64) { env.Progress(before+(scale-left-before)*done/total, scale) }
+		return answers, holderKind.Run(ctx, dealer, round, task.Hooks[[]byte]{Progress: progress, Done: func(i int, answer []byte, _ string) error {
 			answers[i] = answer
 			return nil
 		}})
