@@ -11,6 +11,7 @@ import (
 
 	"reprise.dev/reprise/internal/query/debug"
 	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/window"
 )
 
 func debugCommand(a *app) *cobra.Command {
@@ -33,7 +34,9 @@ With --listen, an editor attaches instead, over DAP; so can 'dlv connect'. See d
 			follow := target.Follow
 			target.Follow = func(ctx context.Context) error {
 				err := follow(ctx)
-				if err == nil {
+				if at := &state.Event.Event; err == nil && lacksLater(in.Window, at.Segment) {
+					fmt.Fprintf(a.stderr, "%s followed its recording exactly, as far as that has been fetched. Leave out --offline for the rest.\n", at.Process)
+				} else if err == nil {
 					fmt.Fprintf(a.stderr, "The window has no more of %s. It followed its recording exactly.\n", state.Event.Process)
 				} else if ctx.Err() == nil {
 					fmt.Fprintln(a.stderr, err)
@@ -55,6 +58,14 @@ With --listen, an editor attaches instead, over DAP; so can 'dlv connect'. See d
 	}
 	cmd.Flags().StringVar(&listen, "listen", "", "serve DAP on this loopback `address`, such as 127.0.0.1:2345, in place of the terminal")
 	return cmd
+}
+
+// lacksLater reports whether a lazy window has yet to fetch what follows on the segments that a process runs through from one.
+func lacksLater(w *window.Window, s *window.Segment) bool {
+	for s.Next != nil {
+		s = s.Next
+	}
+	return w.IsLazy() && !w.Holds(s)
 }
 
 func (a *app) announceDebugger(address net.Addr) {

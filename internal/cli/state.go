@@ -111,7 +111,11 @@ func (a *app) atEvent(run func(*cobra.Command, *inspect.Inspector, *inspect.Step
 		if err != nil {
 			return err
 		}
-		w, played, err := a.playing(cmd.Context(), in.Window, id)
+		playing := a.playing
+		if cmd.Name() == "debug" {
+			playing = a.following
+		}
+		w, played, err := playing(cmd.Context(), in.Window, id)
 		if err != nil {
 			return err
 		}

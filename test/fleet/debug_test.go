@@ -29,12 +29,18 @@ func TestDelveStopsInAHandlerAndGoesOnExactly(t *testing.T) {
 	time.Sleep(2 * time.Second)
 	w := f.pull(next(3 * epoch)) // so that going on crosses checkpoints
 	finish(true)
+
+	type event struct{ ID, Kind, Method, Text string }
+	lines := list[event](f, f.ok("events", w.path, "--kind", "output", "--process", "booking-us-1"))
+	_, said := f.delve(booking{window: f.open(w.span, "opened"), event: lines[0].ID}, "continue\nexit\n")
+	if last := lines[len(lines)-1].Text; !strings.Contains(said, last) || !strings.Contains(said, exactly) {
+		t.Errorf("on an opened window, it does not go on to %q:\n%.300s\n...\n%s", last, said, said[max(len(said)-1000, 0):])
+	}
 	f.down()
 
 	b := booking{window: w.path}
-	type event struct{ ID, Kind, Method, Text string }
 	booked := regexp.MustCompile(`msg=booked shipment=(\S+) order=(\S+)`)
-	for _, e := range list[event](f, f.ok("events", w.path, "--kind", "output", "--process", "booking-us-1")) {
+	for _, e := range lines {
 		m := booked.FindStringSubmatch(e.Text)
 		if m == nil || b.event != "" {
 			continue
