@@ -109,7 +109,8 @@ type balancing struct {
 	shapes    map[string]bool // of the requests of HTTP/1 that the model has passed on
 	// storyLeft counts, by route, the story's recorded requests that the rerun has yet to make.
 	storyLeft map[string]int
-	sawStory  map[string]bool // by server
+	sawStory  map[string]bool   // by server
+	turns     map[string][]turn // by service
 }
 
 type clientRoute struct {
@@ -118,7 +119,7 @@ type clientRoute struct {
 }
 
 func newBalancing() balancing {
-	return balancing{map[string]bool{}, map[clientRoute]int{}, map[string]bool{}, map[string]int{}, map[string]bool{}}
+	return balancing{map[string]bool{}, map[clientRoute]int{}, map[string]bool{}, map[string]int{}, map[string]bool{}, map[string][]turn{}}
 }
 
 func (w *World) holdsStory(b []byte) bool { return w.Story != "" && bytes.Contains(b, []byte(w.Story)) }
@@ -187,8 +188,7 @@ type pick struct {
 func (t *talk) pickReplica(r passage, write *abi.Record) (to *baseline.Opening) {
 	p, x := t.socket.owner, t.with.proxy
 	x.diverted = x.diverted || !r.isRecorded
-	from, until := min(r.like.sentAt, write.Time), max(r.like.sentAt, write.Time)
-	passes := until-from > p.world.Tolerance && slices.ContainsFunc(r.picks, func(other pick) bool { return other != r.like && from <= other.sentAt && other.sentAt <= until })
+	passes := x.hasChangedPlaces(p.world, r, write.Time)
 	switch to = r.like.server; {
 	case x.isExtra(p, r):
 		to = p.chooseReplica(t.with.address, write.Seq, "request", to, x.distinct(p.world, p.world.replicas(to, r.picks, true)))

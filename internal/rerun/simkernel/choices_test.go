@@ -110,8 +110,42 @@ func TestARecordedRequestMayGoElsewhereIfItHasMovedOrItsReplicaIsBusy(t *testing
 		x := client.with.asProxy()
 		x.loadsOf("a")[1].underWay, x.storyLeft[""] = c.busy, 1
 		request := passage{like: pick{server: usual}, picks: []pick{{usual, 0}, {usual, 20 * ms}}, isRecorded: true, isOfStory: true}
+		x.turns[""] = []turn{{request.picks[0], new(true)}, {request.picks[1], new(false)}}
 		if got := nameOf(client.pickReplica(request, &abi.Record{Time: c.sentAt})); got != c.want || ps[0].varies != c.isVaried {
 			t.Errorf("%+v: it goes to %s, and a control is asked for: %v", c, got, ps[0].varies)
+		}
+	}
+}
+
+// The other request is for another path, so it is not among the picks of this one's route.
+func TestARequestKeepsItsReplicaOnlyWhileItKeepsItsTurn(t *testing.T) {
+	for name, c := range map[string]struct {
+		sentAt, otherAt  int64
+		isMade, isVaried bool
+	}{
+		"before the other": {sentAt: 100, otherAt: 200},
+		"after it":         {sentAt: 100, otherAt: 50, isMade: true},
+		"a little late":    {sentAt: 150, otherAt: 200},
+		"passing it":       {sentAt: 300, otherAt: 200, isMade: true, isVaried: true},
+		"passed by it":     {sentAt: 100, otherAt: 200, isMade: true, isVaried: true},
+		"while it is late": {sentAt: 100, otherAt: 50, isVaried: true},
+		"just beside it":   {sentAt: 100, otherAt: 99},
+	} {
+		usual, other := opening(4, abi.Stream), opening(4, abi.Stream)
+		w, ps := changed(lifeOf("client", "h"), lifeOf("a", "h", usual), lifeOf("b", "h", other, listening("127.0.0.1:2")))
+		w.Tolerance = 2 * ms
+		client := &talk{socket: &socket{owner: ps[0]}, with: &outsider{address: "proxy"}}
+		x := client.with.asProxy()
+		for server, at := range map[*baseline.Opening]int64{usual: 100, other: c.otherAt} {
+			h := &hop{client: &baseline.Exchange{Asks: []abi.Record{{Time: at * ms}}}, server: &baseline.Exchange{Opening: server}, used: server == usual || c.isMade}
+			x.hops, x.byAsk[h.client] = append(x.hops, h), h
+		}
+		x.findTurns()
+		x.hops, x.storyLeft[""] = nil, 1
+		own := pick{usual, 100 * ms}
+		client.pickReplica(passage{like: own, picks: []pick{own}, isRecorded: true, isOfStory: true}, &abi.Record{Time: c.sentAt * ms})
+		if ps[0].varies != c.isVaried {
+			t.Errorf("%s, a control is asked for: %v", name, ps[0].varies)
 		}
 	}
 }

@@ -210,6 +210,7 @@ func (x *proxy) settle() {
 		x.join(t.socket.owner)
 	}
 	x.settleStreams()
+	x.findTurns()
 	x.findOutages()
 	x.learnHangUps()
 	x.measureLoads()

@@ -1,0 +1,48 @@
+package simkernel
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+)
+
+// A proxy may deal all the requests for one service in turn, whatever their paths and protocols.
+// Invariant: a request keeps its recorded replica only while it has its recorded place among all of those.
+
+// A turn is one recorded request that a proxy passed on.
+type turn struct {
+	pick
+	isMade *bool // the rerun has made it too
+}
+
+func serviceAt(p pick) string { return p.server.Life.Process.Service }
+
+// findTurns lists the recorded requests by the service that got them, in order.
+func (x *proxy) findTurns() {
+	note := func(p pick, isMade *bool) { x.turns[serviceAt(p)] = append(x.turns[serviceAt(p)], turn{p, isMade}) }
+	for _, h := range x.hops {
+		note(pick{h.server.Opening, h.sentAt()}, &x.byAsk[h.client].used)
+	}
+	for _, c := range x.calls {
+		note(c.pick(), &c.used)
+	}
+	for _, all := range x.turns {
+		slices.SortStableFunc(all, func(a, b turn) int { return cmp.Compare(a.sentAt, b.sentAt) })
+	}
+}
+
+// hasChangedPlaces reports whether a request that is sent at a time has passed another, by more than a rerun's own error.
+// One of the story has also done so if another has passed it, or is gone. A scoped rerun leaves out all others, and says so.
+func (x *proxy) hasChangedPlaces(w *World, r passage, now int64) bool {
+	all := x.turns[serviceAt(r.like)]
+	from, until := min(r.like.sentAt, now), max(r.like.sentAt, now)
+	first := func(at int64) int { return sort.Search(len(all), func(i int) bool { return all[i].sentAt >= at }) }
+	if until-from > w.Tolerance && slices.ContainsFunc(all[first(from):first(until+1)], func(t turn) bool { return t.pick != r.like }) {
+		return true
+	}
+	if !r.isOfStory || w.Scope != nil {
+		return false
+	}
+	isLate, isEarly := func(t turn) bool { return !*t.isMade }, func(t turn) bool { return *t.isMade }
+	return slices.ContainsFunc(all[:first(from-w.Tolerance)], isLate) || slices.ContainsFunc(all[first(until+w.Tolerance+1):], isEarly)
+}
