@@ -1,20 +1,10 @@
-# TE7: test gives a far tcp call no time
+# TE7: `test` gives a far call over TCP no time
 
-State: open
+State: fixed
 
-**Found by** a test of the real programs.
-
-`test` passes a build that still has the bug: its new call to another region, in a protocol other than HTTP or gRPC, takes no time, though the kept file shows the regions to be 90 ms apart.
-
-Promised (P116): a kept incident fails on the bug, and is never gone without evidence.
-A gateway in us tells the ledger in ap of each order only after 500 ms, so tracking it there sooner fails. In the "fix", that ledger asks the one in us,
-and gives it 150 ms. The round trip takes 180 ms, so live the symptom stays. `test` exits 0.
-
-Cause: the fix of TB8 is in simkernel/script.go, holdForTrip, which holds only the deliveries of RPC. Plain bytes go by arrivalOf (simkernel/cuts.go), which
-under a script neither gives them the clusters' distance nor lists a guess.
-
-CONTROL=1 has the fix wait for a second, which cures the symptom live too.
-
-**Not yet tried.** Plain bytes could take their clusters' distance. But the handshake of an RPC connection looks like plain bytes, and its time is already in the first call's recorded trip, so that would count it twice.
-
-**Test.** `test/known/testdata/TE7-test-gives-a-far-tcp-call-no-time.py`.
+**Found by** a test of the fix for TB8, against the same build run live.
+**How it showed.** A build asked another region by a protocol of lines, and gave it 150 ms. The round trip took 180 ms, so the symptom stayed. `test` passed it.
+**Cause.** Under a script, only a delivery of RPC spent its latency. Other bytes took none unless the recording had the same route.
+**Fix.** They take the least latency that the file shows between the two clusters, of a trip or a route, and are a guess if it shows none. Bytes that carry RPCs, and the handshakes of TLS, still take none, or a call would pay twice.
+**Test.** `TestUnderAScriptNewPlainBytesTakeTheirClustersDistance`.
+**Cost.** None. Opening a connection still takes no time, since nothing shows whether the build's pool would be warm.

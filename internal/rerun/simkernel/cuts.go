@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"reprise.dev/reprise/internal/rerun/baseline"
+	"reprise.dev/reprise/internal/shim/abi"
 )
 
 // The recording shows a link only where bytes crossed it. A message that is new, or has moved, borrows its latency from others.
@@ -99,9 +100,12 @@ func (w *World) findCuts() map[route][]cut {
 }
 
 // arrivalOf returns when the bytes that s is sending reach another socket, and notes a guess if that is one.
-func (s *socket) arrivalOf(to *socket, sent int64) int64 {
-	p := s.owner
+func (s *socket) arrivalOf(to *socket, write *abi.Record, b []byte) int64 {
+	p, sent := s.owner, write.Time
 	latency, source := s.estimateLatency(to, sent)
+	if p.world.script != nil && source == unmeasured && isPlainMessage(write, b) {
+		return sent + max(latency, p.distanceTo(to.owner, sent))
+	}
 	links := linksBetween(p.Life, to.owner.Life)
 	if source == measured || len(links) == 0 || !p.leftLog || p.world.script != nil {
 		return sent + latency

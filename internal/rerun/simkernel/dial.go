@@ -345,7 +345,7 @@ func (s *socket) sendDatagram(q *Question, r *abi.Record) {
 		if to = s.chooseReader(to, address); to.ignores(s) {
 			return
 		}
-		f := s.frame(r, q.Input(0), s.arrivalOf(to, r.Time))
+		f := s.frame(r, q.Input(0), s.arrivalOf(to, r, q.Input(0)))
 		f.sender, r.Flags, r.Peer = s.addressAt(to), r.Flags|abi.Tagged, uint64(to.owner.Process.ID)
 		s.doubtSource()
 		s.owner.post(to, f)

@@ -166,7 +166,7 @@ func TestALatencyThatTheRecordingDoesNotShowIsAGuess(t *testing.T) {
 		w, ps := changed(client, server)
 		s := w.network.sockets[client.Openings[0]]
 		ps[0].leftLog = true
-		s.arrivalOf(s.peer, c.sent*ms)
+		s.arrivalOf(s.peer, &abi.Record{Time: c.sent * ms}, nil)
 		if got := guessOf(ps[0]); !strings.Contains(got, c.guess) || (got == "") != (c.guess == "") {
 			t.Errorf("%s, the guess is %q", name, got)
 		}
@@ -189,5 +189,34 @@ func TestAScriptKnowsHowFarApartItsClustersAre(t *testing.T) {
 	w.script = &Script{Trips: []Trip{{FromCluster: "us", To: "near", Latency: 200}, {FromCluster: "us", To: "far", Latency: 90 * ms}}}
 	if there, back, unknown := w.quickestBetween("us", "ap"), w.quickestBetween("ap", "us"), w.quickestBetween("us", "eu"); there != 90*ms || back != there || unknown != 0 {
 		t.Errorf("the latencies are %d, %d and %d µs", there, back, unknown)
+	}
+}
+
+func TestUnderAScriptNewPlainBytesTakeTheirClustersDistance(t *testing.T) {
+	for name, c := range map[string]struct {
+		to, bytes string
+		flags     abi.Flags
+		takes     int64
+		isGuess   bool
+	}{
+		"to where a call went":      {to: "ap", bytes: "line", takes: 90 * ms},
+		"to where other bytes went": {to: "eu", bytes: "line", takes: 40 * ms},
+		"to an unheard cluster":     {to: "af", bytes: "line", takes: nearby, isGuess: true},
+		"within a cluster":          {to: "us", bytes: "line", takes: nearby},
+		"of an RPC":                 {to: "ap", bytes: "GET /", flags: abi.Carrier, takes: nearby},
+		"of a handshake":            {to: "ap", bytes: "\x16\x03\x01", takes: nearby},
+		"of TLS":                    {to: "ap", bytes: "\x17\x03\x03", takes: 90 * ms},
+	} {
+		lives := []*baseline.Life{lifeOf("client", "a"), lifeOf("server", "b"), lifeOf("far", "c"), lifeOf("raw", "d")}
+		for i, cluster := range []string{"us", c.to, "ap", "eu"} {
+			lives[i].Process.Cluster = cluster
+		}
+		w, ps := changed(lives...)
+		w.script = &Script{Trips: []Trip{{FromCluster: "us", To: "far", Latency: 90 * ms}}, Routes: []Route{{Host: "a", Process: "raw", Latency: 40 * ms}}}
+		s := &socket{owner: ps[0]}
+		takes := s.arrivalOf(&socket{owner: ps[1]}, &abi.Record{Flags: c.flags}, []byte(c.bytes))
+		if takes != c.takes || guessOf(ps[0]) != "" != c.isGuess {
+			t.Errorf("bytes %s take %d µs, with the guess %q", name, takes, guessOf(ps[0]))
+		}
 	}
 }

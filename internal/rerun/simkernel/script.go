@@ -208,15 +208,43 @@ type scriptedTrips struct {
 	hasMade []bool
 }
 
-// quickestBetween returns the least latency of the script's trips between two clusters, either way, or 0.
+// quickestBetween returns the least latency of the script's trips and routes between two clusters, either way, or 0.
 func (w *World) quickestBetween(a, b string) (least int64) {
+	note := func(from string, to *process, latency int64) {
+		if to != nil && latency != 0 && (from == a && to.Process.Cluster == b || from == b && to.Process.Cluster == a) {
+			least = min(cmp.Or(least, latency), latency)
+		}
+	}
 	for _, t := range w.script.Trips {
-		to := w.latest[t.To]
-		if to != nil && t.Instead == 0 && (t.FromCluster == a && to.Process.Cluster == b || t.FromCluster == b && to.Process.Cluster == a) {
-			least = min(cmp.Or(least, t.Latency), t.Latency)
+		if t.Instead == 0 {
+			note(t.FromCluster, w.latest[t.To], t.Latency)
+		}
+	}
+	for _, r := range w.script.Routes {
+		if i := slices.IndexFunc(w.processes, func(p *process) bool { return p.Process.Host == r.Host }); i >= 0 {
+			note(w.processes[i].Process.Cluster, w.latest[r.Process], r.Latency)
 		}
 	}
 	return least
+}
+
+// isPlainMessage reports whether a write is a message that has no delivery at which to spend its latency. A handshake of TLS is no message.
+func isPlainMessage(write *abi.Record, b []byte) bool {
+	const changeCipher, handshake, major = 20, 22, 3
+	isHandshake := len(b) > 1 && (b[0] == changeCipher || b[0] == handshake) && b[1] == major
+	return write.Flags&abi.Carrier == 0 && !isHandshake
+}
+
+// distanceTo is how long such a message takes to another process, if the script has no route of their own.
+func (p *process) distanceTo(to *process, now int64) int64 {
+	if p.Process.Cluster == to.Process.Cluster || now < p.world.storyAt {
+		return 0
+	}
+	latency := p.world.quickestBetween(p.Process.Cluster, to.Process.Cluster)
+	if latency == 0 {
+		p.assume(to.Process.Name, "a message went to a cluster whose distance the incident does not show, and took no time")
+	}
+	return latency
 }
 
 // holdForTrip makes r the wait of a message for its latency, if q would deliver one, and reports whether it does.

@@ -163,7 +163,7 @@ func (s *socket) write(q *Question, r *abi.Record) {
 		s.sendDatagram(q, r)
 	case s.peer != nil:
 		s.wrote = r.Seq
-		f := s.frame(r, b, s.arrivalOf(s.peer, r.Time))
+		f := s.frame(r, b, s.arrivalOf(s.peer, r, b))
 		f.recordedAt = s.recordedArrival(r.Time)
 		s.owner.post(s.peer, f)
 	case s.talk != nil:

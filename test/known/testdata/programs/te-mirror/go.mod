@@ -1,3 +1,0 @@
-module tbmirror
-
-go 1.26.8
