@@ -29,6 +29,8 @@ An answer that has moved is a guess unless what decides it is known to be follow
 
 **Doubting every LIMIT on a dump.** Built first. It would take the verdict from the usual check before an insert, which has one candidate at most. A plain read is now made again on the copy, with one more row or with its ties, and is a guess only if more come. That is one more query for each such read after other writes.
 
+**Believing the order of a whole answer,** since doubting it would take the verdict from every double booking that is listed. [A control now tries another order](bugs/TF2-dump-breaks-a-tie-otherwise.md), which keeps those.
+
 **Taking the superuser away from a dump's roles,** so that the copy itself refuses. Rejected by reading: a dump has no memberships, so a role that has its rights from a group would fail its recorded requests.
 
 **A control with another clock.** Rejected by reading: it needs two, and they would also change answers that have not moved. A read is instead made again at both ends of the range. Expiry cannot be tried twice, so Redis gets a margin around each deadline that is by another clock.
@@ -41,7 +43,6 @@ No run is added. The suites of `test/verdicts` that use copies keep every verdic
 
 ## What is still believed
 
-- The order of a whole answer with no ORDER BY, on a dump. Doubting it would take the verdict from every double booking that is listed.
 - That a dump of PostgreSQL with neither owners nor grants allows everything, that an account of MySQL may do on every table of a dump what it does on one, and that Redis has no ACL.
 - That a dump of MySQL was made with `--events`, if there are any.
 - That a store's clock is within the range of the recorded processes'.

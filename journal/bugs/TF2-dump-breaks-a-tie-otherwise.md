@@ -1,19 +1,11 @@
-# TF2: dump breaks a tie otherwise
+# TF2: a dump breaks a tie otherwise
 
-State: open
+State: fixed
 
-**Found by** a test of the real programs.
-
-With --scratch, a verdict is true or inconclusive (P101, P113). A variant of SD11 that 332f8e13 misses.
-
-A worker takes the first open job. Two jobs tie, and the real server gives the newer first, since it lies in a freed place. A copy from a dump gives the older first.
-No guess is listed, and the verdict is "absent", confirmed.
-
-Cause, in internal/rerun/scratch/postgres/unshown.go: picksRows takes any ORDER BY on a column of dates or times to have no ties, and canCountRivals does not apply
-to the usual `LIMIT 1 FOR UPDATE SKIP LOCKED`. With BATCH=1 the worker reads ten jobs and acts on the first: countRivals looks for ties only at the limit, not within it.
-
-CONTROL=1 gives a base backup instead.
-
-**Not yet tried.** Times were trusted so that queries such as Larkspur's keep their verdicts. Counting the ties on the copy, for a locking read too, would need no such trust.
-
-**Test.** `test/known/testdata/TF2-dump-breaks-a-tie-otherwise.py`.
+**Found by** a test of the fix for SD11, against the same delay made live.
+**How it showed.** Two jobs tied on their date. The real server gave the newer first, and a copy from a dump the older, for a confirmed `absent`. So it was with a batch of ten whose first was acted on.
+**Cause.** A column of times was taken to have no ties. Ties were counted only at the limit, and not for a read that locks.
+**Fix.** After other writes, a read of a dump is made twice more, with its ties broken by its own columns upwards and downwards. If those have other rows, the answer is a guess. If they have the same rows in another order, a control gets that order. An answer with no `ORDER BY` gets the same control, reversed. Two orders are all that two rows have; with more, the verdict states that condition and is not `confirmed`. A limit that cannot be tried, as in a subquery, needs a unique column in its order.
+**Tried.** `FETCH ... WITH TIES` found ties only at the limit, and PostgreSQL refuses it beside `SKIP LOCKED`. Sorting by `ctid` fails for joins and groups.
+**Test.** `TestADumpDoesNotBreakATie`.
+**Cost.** Two queries on the copy for each such read, and one more run if any has another order. `UPDATE ... WHERE id = (SELECT ... ORDER BY due LIMIT 1)` now needs a base backup.

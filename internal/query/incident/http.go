@@ -125,7 +125,7 @@ func (inc *Incident) newStub(calls []Call, remedy string) *stub {
 func (*stub) CatchUp()               {}
 func (*stub) Next() int64            { return math.MaxInt64 }
 func (*stub) Advance(int64) bool     { return true }
-func (*stub) MovedWrite(int64) int64 { return 0 }
+func (*stub) MovedWrite(int64) (int64, bool) { return 0, false }
 
 func (s *stub) Attach(_ *window.Process, _ *baseline.Opening, deliver func(simkernel.Reply)) simkernel.Line {
 	return &stubLine{stub: s, deliver: deliver}

@@ -81,7 +81,7 @@ func (b *Broker) Attach(p *window.Process, o *baseline.Opening, deliver func(sim
 }
 
 // MovedWrite is for simkernel.Copy. Core NATS stores nothing.
-func (*Broker) MovedWrite(int64) int64 { return 0 }
+func (*Broker) MovedWrite(int64) (int64, bool) { return 0, false }
 
 // CatchUp is for simkernel.Copy.
 func (b *Broker) CatchUp() {

@@ -282,6 +282,9 @@ func (x *exchange) finish(a engine.Answer) {
 		guess = cmp.Or(x.doubtSettings(), x.doubtUnrecorded(stands), x.doubtRoom(a), x.doubtSkew(a))
 		reply.Condition, reply.MayTimeOut = x.condition(stands), x.mayTimeOut()
 	}
+	if guess == nil && !stands && a.OtherOrder != nil {
+		x.varyOrder(&reply, a)
+	}
 	if x.wasHeld {
 		reply.Staging = RaceCondition
 	}
@@ -303,6 +306,18 @@ func (x *exchange) finish(a engine.Answer) {
 		}
 		reply.Bytes = c.store.engine.Protocol().AnswerTo(x.Bytes, reply.Bytes)
 		cl.reply(reply)
+	}
+}
+
+// varyOrder has a control try the other order of an answer's rows. That is proof only if there are just two.
+func (x *exchange) varyOrder(reply *simkernel.Reply, a engine.Answer) {
+	c := x.client.copy
+	reply.HasOtherOrder = true
+	if c.run.Alternative {
+		reply.Bytes = a.OtherOrder
+	}
+	if a.HasMoreOrders {
+		reply.Condition = "no order of the unsorted rows from " + c.store.address + " has another effect than the two that were tried"
 	}
 }
 

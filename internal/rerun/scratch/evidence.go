@@ -54,16 +54,13 @@ func (x *exchange) noteEvidence() {
 func (c *Copy) noteMovedWrite(at int64) { c.movedWrite = min(cmp.Or(c.movedWrite, at), at) }
 
 // MovedWrite is for simkernel.Copy.
-func (c *Copy) MovedWrite(until int64) int64 {
-	if c.store.onlyRecorded {
-		return 0
-	}
+func (c *Copy) MovedWrite(until int64) (int64, bool) {
 	for _, r := range c.plan.requests {
-		if len(r.Changes) > 0 && c.clients[r.Conn].left && !c.used[c.plan.steps[r]] && c.run.Change <= r.Sent && r.Sent < until && !r.Ends {
+		if cl := c.clients[r.Conn]; len(r.Changes) > 0 && cl != nil && cl.left && !c.used[c.plan.steps[r]] && c.run.Change <= r.Sent && r.Sent < until && !r.Ends {
 			c.noteMovedWrite(r.Sent)
 		}
 	}
-	return c.movedWrite
+	return c.movedWrite, c.store.onlyRecorded
 }
 
 // doubtUnrecorded doubts an answer that an unrecorded client may have changed, with no sign in the recording.

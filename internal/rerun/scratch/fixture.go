@@ -166,7 +166,7 @@ func (c *FixtureCopy) Err() error { return c.err }
 func (*FixtureCopy) CatchUp() {}
 
 // MovedWrite is for simkernel.Copy.
-func (*FixtureCopy) MovedWrite(int64) int64 { return 0 }
+func (*FixtureCopy) MovedWrite(int64) (int64, bool) { return 0, false }
 
 // Next is for simkernel.Copy.
 func (c *FixtureCopy) Next() int64 { return c.next() }

@@ -72,9 +72,14 @@ func (o *outsider) firstMovedConnection() int64 {
 func (w *World) doubtClientsOfStores(group []*outsider, movedWrite int64) {
 	const what = "a write to this store"
 	for _, store := range group {
-		if store.copy != nil {
+		if store.copy == nil {
+			continue
+		}
+		moved, isPrivate := store.copy.MovedWrite(w.until)
+		w.doubtUndecodedReplicas(store, cmp.Or(moved, never))
+		if !isPrivate {
 			const remedy = "add only_recorded_clients: true to the store in the file of --scratch, if no other program uses it"
-			w.doubtInputsAfter(cmp.Or(store.copy.MovedWrite(w.until), never), store, what, remedy, func(o *outsider) bool { return o != nil && o.copy == nil })
+			w.doubtInputsAfter(cmp.Or(moved, never), store, what, remedy, func(o *outsider) bool { return o != nil && o.copy == nil })
 		}
 	}
 	// The writes that a copy has taken are not among the requests, and so seem to be gone.

@@ -8,6 +8,7 @@ import (
 
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/rerun/httpwire"
+	"reprise.dev/reprise/internal/rerun/stores"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
@@ -60,10 +61,12 @@ type talk struct {
 
 	dialledAt, closedAt int64 // when the model opened it, and when it was closed; or 0
 
-	heldUntil int64      // no write reaches the server before this
-	requests  []*request // to a server, in step or not
-	line      Line       // to the copy that answers for the server, or nil
-	flight    *flight    // the request that a proxy, or the model in a client's place, has made on it
+	heldUntil  int64          // no write reaches the server before this
+	requests   []*request     // to a server, in step or not
+	line       Line           // to the copy that answers for the server, or nil
+	copyCalls  []*stores.Call // the requests that it has made to that since it left its log
+	awaitsCopy bool           // the last of those has had no answer
+	flight     *flight        // the request that a proxy, or the model in a client's place, has made on it
 	wire
 	replying
 	cutEnd

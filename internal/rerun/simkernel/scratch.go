@@ -21,8 +21,9 @@ type Copy interface {
 	Next() int64
 	// Advance does all that is due by a time. It reports false if the server has failed.
 	Advance(now int64) bool
-	// MovedWrite is when, before the rerun's end, a write that an unrecorded client may see was first made at another time or in only one run; or 0.
-	MovedWrite(until int64) int64
+	// MovedWrite is when, before the rerun's end, a write was first made at another time or in only one run; or 0.
+	// IsPrivate says that no unrecorded client can see it.
+	MovedWrite(until int64) (at int64, isPrivate bool)
 }
 
 // A Line is one connection to a Copy.
@@ -50,6 +51,8 @@ type Reply struct {
 	OtherAt int64
 	// WasKeptBack says that its request was early, and reached the copy at its recorded time. In an alternative run it does not wait.
 	WasKeptBack bool
+	// HasOtherOrder says that the backup does not give the order of its rows. An alternative run has another.
+	HasOtherOrder bool
 	// Condition is what must hold of the real server for this to be its answer, though no backup can show that; or "".
 	Condition string
 	// Staging is the same for what the model did to restore the incident after a restart, which the controls share.
@@ -146,7 +149,10 @@ func (t *talk) tellCopy(now int64, do func()) {
 
 func (t *talk) sayToCopy(b []byte, write abi.Record, now int64) {
 	b = slices.Clone(b)
-	t.tellCopy(now, func() { t.line.Write(b, &write) })
+	t.tellCopy(now, func() {
+		t.noteCallToCopy(b, &write)
+		t.line.Write(b, &write)
+	})
 }
 
 func (t *talk) leaveCopy(seq uint64) {
@@ -172,9 +178,14 @@ func (t *talk) followWithCopy(r *abi.Record, q *Question) {
 
 func (t *talk) takeReply(r Reply) {
 	s, p := t.socket, t.socket.owner
+	t.awaitsCopy = t.awaitsCopy && len(r.Bytes) == 0
 	p.world.outcome.VariesByWork = p.world.outcome.VariesByWork || r.OtherAt != 0
 	if r.WasKeptBack {
 		p.approximate(t.with.address, "a request that was a little early was taken to arrive at its recorded time, when its key is first seen to be absent")
+		p.varies = true
+	}
+	if r.HasOtherOrder {
+		p.approximate(t.with.address, "rows that no ORDER BY tells apart came in the copy's order, which a dump does not give")
 		p.varies = true
 	}
 	if r.OtherAt != 0 && p.world.Alternative {

@@ -133,6 +133,9 @@ type Answer struct {
 	Work   int64  // the processor time that the copy spent on it, in µs, or 0 if that is not known
 	Limit  int64  // for how long the store may let it run and wait, or 0
 	Guess  string // why the real store may have answered otherwise, or ""
+	// OtherOrder, if not nil, has the same rows in another order in which the real store may give them. HasMoreOrders says that there may be a third.
+	OtherOrder    []byte
+	HasMoreOrders bool
 	// Margin, if not 0, stands for the request's distance from an uncertain deadline. The recording vouches only for the distance that it had.
 	Margin int64
 	// Held is how many more bytes than the image a store in memory now holds, after a write. ItemSize is that of the

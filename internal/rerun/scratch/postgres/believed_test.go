@@ -97,6 +97,47 @@ func TestADumpDoesNotGiveTheRowThatALimitMeetsFirst(t *testing.T) {
 	})
 }
 
+func TestADumpDoesNotBreakATie(t *testing.T) {
+	b := newBench(t, `create table jobs (id int primary key, queue int, due date, note json default '{}');
+		insert into jobs values (1, 1, '2027-01-01'), (2, 1, '2027-01-01'), (3, 3, '2027-01-02'), (4, 3, '2027-01-03');`)
+	const lie = "order in which they lie"
+	b.image.(*image).lacksZone = false
+	for _, begin := range []string{"select 1", "begin"} {
+		b.send(begin, engine.Likeness{})
+		b.expectDoubts(map[string]string{
+			"select id from jobs order by due limit 1 for update skip locked":                              lie,
+			"select id from jobs order by due limit 1 for update of jobs nowait;":                          lie,
+			"select id from jobs order by due limit 1 /* app */":                                           lie,
+			"select id from jobs order by due for update skip locked limit 1":                              lie,
+			"select id, note from jobs order by due limit 1":                                               lie,
+			"select j.id, k.id from jobs j join jobs k using (queue) order by j.id limit 1":                lie,
+			"update jobs set queue = queue where id = (select id from jobs order by due limit 1)":          lie,
+			"select id from jobs where queue = 3 order by due limit 1 for update skip locked":              "",
+			"select queue from jobs order by due limit 1":                                                  "",
+			"select id, note from jobs order by id limit 1":                                                "",
+			"update jobs set queue = queue where id = (select id from jobs order by due, id limit 1)":      "",
+			"select id from jobs where queue = 3 -- the open ones\norder by due limit 1 for no key update": "",
+		})
+		for sql, want := range map[string]int{ // how many orders the answer has, up to 3
+			"select id from jobs where queue = 1 order by due limit 10": 2,
+			"select id from jobs where queue = 1 order by due":          2,
+			"select id from jobs where queue = 1":                       2,
+			"select id from jobs order by due":                          3,
+			"select id from jobs":                                       3,
+			"select id from jobs where queue = 3 order by due limit 10": 1,
+			"select queue from jobs where queue = 1":                    1,
+			"select id from jobs order by due, id":                      1,
+		} {
+			a := b.send(sql, engine.Likeness{})
+			rows, others := rowsIn(a.Bytes), rowsIn(a.OtherOrder)
+			isOther := !equalRows(rows, others) && equalRows(sortedRows(rows), sortedRows(others)) && slices.Equal(outline(a.Bytes), outline(a.OtherOrder))
+			if a.Failed || a.Guess != "" || isOther != (want > 1) || a.HasMoreOrders != (want > 2) {
+				t.Errorf("%s gives %q or %q, with the guess %q", sql, rows, others, a.Guess)
+			}
+		}
+	}
+}
+
 func TestADumpVouchesOnlyForTheRightsThatItOrTheRecordingShows(t *testing.T) {
 	b := newBench(t, `create table cases (id int); create table audit (id int); create table own (id int); create table staffs (id int); create table others (id int);
 		create function close_case() returns void language plpgsql as $$ begin update audit set id = 0; end $$;

@@ -21,9 +21,7 @@ func (m *image) Same(recorded *engine.Request, answer []byte) bool {
 	}
 	was, is := rowsIn(recorded.Answer), rowsIn(answer)
 	if d := detailOf(recorded); d.statements == 1 && !slices.Contains(d.words, "order") {
-		byValues := func(a, b [][]byte) int { return slices.CompareFunc(a, b, bytes.Compare) }
-		slices.SortFunc(was, byValues)
-		slices.SortFunc(is, byValues)
+		was, is = sortedRows(was), sortedRows(is)
 	}
 	return m.sameRows(was, is)
 }

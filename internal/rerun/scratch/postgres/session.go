@@ -19,7 +19,8 @@ type session struct {
 	startup map[string]string
 	parsed  map[string]bool // the statements that its backend has been given
 	copying bool
-	mayPick bool // the request that waits has a limit, whose rivals are not counted
+	// unjudged is the request that waits, if the order of its rows would have been judged.
+	unjudged *engine.Request
 	// Its client knows its backend by the live one's number if it got the recorded greeting, or else by the copy's. Either may be 0.
 	liveNumber, number uint32
 
@@ -120,10 +121,10 @@ func (s *session) Send(r *engine.Request, like engine.Likeness) (engine.Answer, 
 		err = s.learnTimeouts()
 		answer.Alarm = min(answer.Alarm, s.nextAlarm())
 	}
-	if err == nil && !like.InOrder && answer.Wait == engine.Answered && !answer.Failed && s.server.canCountRivals(r) {
-		err = s.countRivals(r, &answer)
+	if err == nil && !like.InOrder && answer.Wait == engine.Answered && !answer.Failed && !answer.End {
+		err = s.judgeOrder(r, &answer)
 	} else if answer.Wait != engine.Answered && !like.InOrder {
-		s.mayPick = s.server.canCountRivals(r)
+		s.unjudged = r
 	}
 	return answer, errors.Join(err, unpin())
 }
@@ -166,10 +167,12 @@ func (s *session) answer(b []byte) engine.Answer {
 	s.wait, s.copying = engine.Answered, len(messages) > 0 && messages[len(messages)-1].Kind == 'G'
 	s.busy = false
 	a := engine.Answer{Bytes: b}
-	if s.mayPick && len(rowsIn(b)) > 0 {
-		a.Guess, a.Margin = picksByPlace, 1
+	if r := s.unjudged; r != nil {
+		if _, ok := s.server.asSortable(r); ok && s.server.catalog.picksRows(detailOf(r).words, len(rowsIn(b))) {
+			a.Guess, a.Margin = picksByPlace, 1
+		}
 	}
-	s.mayPick = false
+	s.unjudged = nil
 	if e := errorIn(b); e != nil {
 		a.Failed = true
 		if a.End = e.SeverityUnlocalized == "FATAL"; a.End {

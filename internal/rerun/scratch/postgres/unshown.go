@@ -1,15 +1,10 @@
 package postgres
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/jackc/pgx/v5/pgproto3"
 
 	"reprise.dev/reprise/internal/rerun/scratch/engine"
 )
@@ -28,49 +23,13 @@ func (m *image) doubtPick(r *engine.Request, answer []byte) *engine.Doubt {
 	}
 	rows := len(rowsIn(answer))
 	words := d.words
-	if m.canCountRivals(r) { // the session has done so
-		words = words[:len(words)-2]
+	if q, ok := m.asSortable(r); ok { // the session has judged its last limit
+		words = m.catalog.parse(q.body).statements[0]
 	}
 	if !m.catalog.picksRows(words, rows) && (d.statements == 1 || !m.catalog.picksRows(wordsIn(r), -1)) && !m.catalog.involves(d.words, len(r.Changes) > 0, picksInside) {
 		return nil
 	}
 	return &engine.Doubt{Why: picksByPlace, Remedy: "use a base backup"}
-}
-
-const picksByPlace = "it takes some rows that no ORDER BY tells from others, and a dump does not give the order in which they lie"
-
-var lastLimit = regexp.MustCompile(`(?i)\blimit\s+(\$?\d+)[\s;]*$`)
-
-// canCountRivals reports whether a request is a read of a dump that ends with its limit.
-func (m *image) canCountRivals(r *engine.Request) bool {
-	d := detailOf(r)
-	return m.dumped != engine.Dating{} && r.Repeatable && d.statements == 1 && !slices.Contains(d.words, "offset") && lastLimit.MatchString(d.parse.Query)
-}
-
-// countRivals marks the answer to such a read as a guess, if the limit has left out a row that could as well have come.
-func (s *session) countRivals(r *engine.Request, a *engine.Answer) error {
-	const name = "reprise"
-	d, wider := detailOf(r), "limit $1 + 1::bigint"
-	rows := rowsIn(a.Bytes)
-	if _, isSorted := queryBefore(d.words, len(d.words)); isSorted {
-		wider = "fetch first ($1) rows with ties"
-	}
-	if len(rows) == 0 || onlyAsksForOne(d.words, 0) {
-		return nil
-	}
-	bind := cmp.Or(d.bind, new(pgproto3.Bind))
-	more, err := s.call(
-		&pgproto3.Parse{Name: name, Query: lastLimit.ReplaceAllString(d.parse.Query, wider), ParameterOIDs: d.parse.ParameterOIDs},
-		&pgproto3.Bind{DestinationPortal: name, PreparedStatement: name, ParameterFormatCodes: bind.ParameterFormatCodes, Parameters: bind.Parameters},
-		&pgproto3.Execute{Portal: name}, &pgproto3.Close{ObjectType: 'P', Name: name}, &pgproto3.Sync{})
-	if err != nil && !errors.As(err, new(*serverError)) {
-		return err
-	}
-	if err != nil || len(rowsIn(more)) > len(rows) {
-		a.Guess, a.Margin = picksByPlace, 1 // which no rehearsal has
-	}
-	_, err = s.call(&pgproto3.Close{ObjectType: 'S', Name: name}, &pgproto3.Sync{})
-	return err
 }
 
 // onlyAsksForOne reports whether the query that begins at some word asks only whether there is a row.
@@ -85,8 +44,8 @@ func (c *catalog) picksRows(words []string, rows int) bool {
 			continue
 		}
 		from, isSorted := queryBefore(words, i)
-		if query := words[from:i]; isSorted { // rows may tie, unless it is by an id or a time
-			isSorted = slices.ContainsFunc(query[slices.Index(query, "order"):], func(word string) bool { return intersects(c.unique[word], query) || intersects(c.times[word], query) })
+		if query := words[from:i]; isSorted { // rows may tie, unless it is by an id
+			isSorted = slices.ContainsFunc(query[slices.Index(query, "order"):], func(word string) bool { return intersects(c.unique[word], query) })
 		}
 		most, err := strconv.Atoi(words[min(i+1, len(words)-1)])
 		hasAll := from == 0 && words[0] == "select" && !slices.Contains(words, "offset") && (rows == 0 || err == nil && 0 < rows && rows < most)
