@@ -160,12 +160,12 @@ func (a *actor) hearLastPrint(r *abi.Record) error {
 	return err
 }
 
-// pacing returns abi.Paced if the process was in assembly, live, at the time of an answer.
+// pacing returns the flags of one of the model's answers. It is Paced if the process was in assembly then, live.
 func (a *actor) pacing(r *abi.Record) abi.Flags {
 	if _, slow := a.life.Tempo.SlowSlice(r.Time); slow {
-		return abi.Paced
+		return abi.Metered | abi.Paced
 	}
-	return 0
+	return abi.Metered
 }
 
 func (a *actor) Rest() error {

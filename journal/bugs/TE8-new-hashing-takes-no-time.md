@@ -1,20 +1,11 @@
 # TE8: new hashing takes no time
 
-State: partly fixed
+State: fixed
 
-**Found by** a test of the real programs.
-
-A false `absent`, confirmed: computing that the recording lacks takes almost no time in a rerun, and is no guess, if it makes few preemption checks.
-
-Promised (P101, P82): a verdict is true or inconclusive, and every guess is listed.
-A request that is 500 ms late misses a cache, and hashes 300 MB with SHA-512, a megabyte at a time. Live that is over its limit of 100 ms.
-With DERIVE=1 it runs PBKDF2 instead, and another request in the window does 40 ms of plain arithmetic, with more checks than that. Without that request, it is a guess.
-
-Cause: simkernel/computing.go, noteComputing, the fix of SD13, counts only full slices' worth of checks. Work in assembly has too few to fill one.
-And any recorded stretch with as many checks excuses new work, though it is other code and many times quicker.
-
-CONTROL=1 delays the request by 20 ms, so that it hits the cache.
-
-**Half is fixed.** The form with `DERIVE=1` is now a guess. For assembly, only the real CPU time of a step could show the work, which would make a verdict depend on the machine. That has not been tried; see also [the spin](N-rerun-spins-in-assembly.md).
-
-**Test.** `test/known/testdata/TE8-new-hashing-takes-no-time.py`.
+**Found by** a test of the fix for SD13, against the same delay made live.
+**How it showed.** A late request missed a cache and hashed 300 MB, which live was over its limit of 100 ms. The rerun confirmed `absent`.
+**Cause.** The model counts preemption checks, and assembly has none. And any recorded stretch with as many checks excused new work, such as PBKDF2's; [SD13](SD13-new-work-took-a-tenth-of-its-time.md) has that half.
+**Fix.** `reprise build` has each call of a package's own assembly report the length of its bytes, or the size of its array. Only a rerun's answers turn the count on, and it never enters a register, so no checkpoint depends on it. The model charges 1 µs for 1,000 bytes. A process that is 4 ms in arrears, after its recorded pace and stalls, has guessed. It is also preempted after 4 MB, so a loop of hashing [no longer spins](N-rerun-spins-in-assembly.md).
+**Tried,** on paper. The real CPU time of a step would cover all code, but the same rerun would give other bytes on a busy machine. Counting the bytes as checks would change when a live service is preempted. Metering functions that return an `int` would charge each search for the whole of its buffer, so that scanning lines would seem quadratic.
+**Test.** `TestMeter`, `TestNewWorkInAssemblyTakesTimeAndIsAGuess`, `TestNewWorkInAssemblyIsAGuess`.
+**Cost.** Two short calls before each such function, live too. Work that is faster than 1 GB/s, such as a checksum of over 4 MB at once, is a guess even if the recording has it. A build of 0.8 has no meter. Searches, copies, and the library's single passes in Go are not metered.

@@ -55,7 +55,7 @@ With [`--scratch`](../../docs/scratch.md), a real copy of the store answers. Oth
 | Any other, or one behind TLS | Never. Once a request to it has moved or is gone, every later request from the outside, file that is opened and recorded answer of a store is a guess too, since it may have made them. Its own answers are guesses once a recorded process has changed a file at another time, since it may read that. DNS is exempt. |
 
 Once a write to a store has moved or is gone, all that the outside says later is a guess too, since an unrecorded client may have acted on it. So it is once a connection in an unknown protocol opens or closes at another time.
-All the servers of one protocol are taken to share their data, as a primary and its replicas do.
+All the servers of one protocol are taken to share their data, as a primary and its replicas do, even if one has a copy.
 A pool can ping and prepare statements with no guess. A connection to PostgreSQL that the recording lacks is one, since the server may be full.
 
 ### Proxies and address translation
@@ -81,8 +81,8 @@ If the story of `--about` is over before that gap begins, the rerun is made agai
 |---|---|---|
 | Messages | Are really sent, with the nearest recorded latency. Some are seen up to 1 ms late. Buffers have no limit. | Over 128 kB that stay unread for 25 ms, or less if the buffers' sizes were set; a write to an outside reader that was slow, or was never sent so much; bytes after a connection's tags have ended |
 | Timers, retries, new connections | Really happen, in simulated time, [also while a request is delayed](../../docs/faults.md#a-late-request). | |
-| A process's speed | It has the pace and the stalls that it had at that time, whatever it is now doing. Loops in assembly take no time. | Whatever follows, if it spent long in assembly live, or its computations of over 2 ms now add up to more |
-| Signals, kills, restarts | Happen at the recorded times. A restart is left out if the last life no longer ends. | A process that ends with no recorded restart; live faults that fired later |
+| A process's speed | It has the pace and the stalls that it had at that time, whatever it is now doing. Assembly takes a millisecond for each megabyte, but a search or a copy takes no time. | Whatever follows, if it spent long in assembly live, or now gives it 4 MB more than its stalls leave time for, or its computations of over 2 ms now add up to more |
+| Signals, kills, restarts | Happen at the recorded times. A restart is left out if the last life no longer ends. | A process that ends with no recorded restart; live faults that fired later; a message or a call that a live fault then in force covers |
 | Outside clients | Keep to their schedule, TLS included. One that waited for a reply on its connection waits again, for all of it. | Such a wait, unless the client speaks plain HTTP/1; a hang-up before a reply has ended; the requests on a connection that closes early |
 | Files and folders | Writes go to a scratch layer, which that process and its next life see. **The rerun ends** where a next life opens a file that was written in place and not mapped. | Bytes that the recording never read; files and names that only one run changed, or that another process shares; a look at another time, unless the recorded looks before and after agree; locks |
 | Random numbers | Each goroutine and each request has its own stream, so a request keeps its numbers. | |

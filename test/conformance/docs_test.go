@@ -54,7 +54,7 @@ func TestEveryProgramIsRun(t *testing.T) {
 	used := map[string]bool{motto.name: true, "cores": true, "largeheap": true, "garbage": true, "printer": true}
 	used["abrupt"], used["copies"], used["grpcpings"] = true, true, true
 	used["reexec"], used["daemon"], used["successor"], used["closer"] = true, true, true, true
-	used["searcher"], used["ledger"], used["roster"], used["largefile"] = true, true, true, true
+	used["searcher"], used["hasher"], used["ledger"], used["roster"], used["largefile"] = true, true, true, true, true
 	used["offline"], used["servedrace"], used["racing"], used["hiddenrace"] = true, true, true, true
 	used["grpchttp"], used["grpcretry"], used["alone"] = true, true, true
 	for _, p := range programs {

@@ -142,7 +142,9 @@ func (a *assembler) observe(r *abi.Record, said []byte, wanted bool) error {
 	switch r.Kind {
 	case abi.Clock, abi.Timer, abi.Poll, abi.Write, abi.Send, abi.Output:
 	default:
-		a.input = r.Seq
+		if !r.ListsFaults() {
+			a.input = r.Seq
+		}
 	}
 	switch {
 	case r.Kind == abi.Read && r.Flags&abi.Carrier != 0:

@@ -100,6 +100,8 @@ func KindOf(r *abi.Record) Kind {
 		return Deliver
 	case r.Kind == abi.Write && r.Flags&abi.Carrier == 0:
 		return Send
+	case r.ListsFaults():
+		return kinds[abi.Poll]
 	case int(r.Kind) >= len(kinds) || r.Kind == 0:
 		return Kind(fmt.Sprint("kind-", int(r.Kind)))
 	}
@@ -167,6 +169,9 @@ func (in *Inspector) Describe(s *window.Segment, r *abi.Record) Event {
 	case abi.Output:
 		e.Bytes = r.Result
 	case abi.Fault:
+		if r.ListsFaults() {
+			break
+		}
 		detail, method, _ := strings.Cut(string(r.Data), "\n")
 		if e.Detail = detail; r.Op == abi.OpDeliver || r.Conn != 0 || r.Peer != 0 {
 			in.namePeer(&e)

@@ -44,7 +44,7 @@ func (in *Inspector) Slice(ctx context.Context, processes []*window.Process, fro
 
 // isMark reports whether an event is one that happens to a process.
 func isMark(r *abi.Record) bool {
-	return r.Kind == abi.Fault || r.Kind == abi.Exit || r.Kind == abi.Start || r.Kind == abi.Signal
+	return r.IsFiring() || r.Kind == abi.Exit || r.Kind == abi.Start || r.Kind == abi.Signal
 }
 
 // WithMarks adds to a history what happened to its processes meanwhile: faults, signals, exits and

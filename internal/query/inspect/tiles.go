@@ -64,7 +64,7 @@ func (in *Inspector) Tile(ctx context.Context, from, step int64, budget int) (*T
 				case r.Time < from:
 				case !tile.Rough && format.IsDelivery(r):
 					row.spread(1, r.Time, r.Time)
-				case r.Kind == abi.Fault && r.Time >= nextFault:
+				case r.IsFiring() && r.Time >= nextFault:
 					nextFault = r.Time + apart
 					fallthrough
 				case r.Kind == abi.Start, r.Kind == abi.Exit:

@@ -22,7 +22,7 @@ type Event struct {
 	Record  *abi.Record
 	Payload []byte    // if not nil, the bytes of a Read, in place of any that the record holds
 	Checks  uint64    // how many preemption checks the process passes after this answer; see ChecksBefore
-	Flags   abi.Flags // any of abi.Show, abi.ShowParts and abi.Paced
+	Flags   abi.Flags // any of abi.Show, abi.ShowParts, abi.Paced and abi.Metered
 	// AskFirst has the process show its question to Observer.Question before it takes this answer.
 	AskFirst bool
 }

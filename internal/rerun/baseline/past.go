@@ -30,7 +30,7 @@ type Life struct {
 	Troubles  []*Trouble
 	SlowCalls []*SlowCall
 	Headers   Headers
-	// Fates are the events that do not depend on what the process does: signals, checkpoints,
+	// Fates are the events that do not depend on what the process does: signals, checkpoints, lists of faults,
 	// and being killed.
 	Fates []abi.Record
 	// Ends is set if the process exits before the window does.
@@ -70,6 +70,7 @@ type Life struct {
 	Diverges uint64
 	// LastFault is the last event that is an injected fault, or 0.
 	LastFault uint64
+	Standing  Standing
 	// Clears are the answers to OpCleared that told of a new clearing.
 	Clears []abi.Record
 	// LeastWall and MostWall bound the Wall of its answers from a little before the change on. They are 0 if it has none.

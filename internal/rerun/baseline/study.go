@@ -155,7 +155,12 @@ func (st *lifeScan) read(r *abi.Record) {
 		}
 		st.Fates = append(st.Fates, own(r))
 	case abi.Fault:
-		st.LastFault = r.Seq
+		if r.IsFiring() {
+			st.LastFault = r.Seq
+			break
+		}
+		st.Standing.Take(r)
+		st.Fates = append(st.Fates, own(r))
 	case abi.Signal:
 		st.Fates = append(st.Fates, own(r))
 	case abi.Exit:

@@ -59,6 +59,34 @@ func TestOnlyASliceInAssemblyLastsAsLongAsItDidLive(t *testing.T) {
 	}
 }
 
+func TestNewWorkInAssemblyTakesTimeAndIsAGuess(t *testing.T) {
+	const megabyte = 1 << 20
+	for name, c := range map[string]struct {
+		op           abi.Op
+		bytes, apart int64 // between two questions
+		isGuess      bool
+	}{
+		"a little":                       {abi.OpClock, 16 << 10, 20, false},
+		"much, before a wait":            {abi.OpWait, 8 * megabyte, 100 * ms, true},
+		"much, in a recorded stall":      {abi.OpClock, 8 * megabyte, 10 * ms, false},
+		"much, in pieces":                {abi.OpClock, megabyte, 20, true},
+		"a little for each request":      {abi.OpWait, megabyte, 5 * ms, false},
+		"in slices that the model timed": {abi.OpPreempt, 8 * megabyte, 9 * ms, true},
+	} {
+		_, ps := changed(lifeOf("a", "h"))
+		for i := range int64(20) {
+			ps[0].noteComputing(&Question{Record: abi.Record{Op: c.op, Mono: i * c.bytes}}, &abi.Record{Time: ms + i*c.apart})
+		}
+		if guessOf(ps[0]) != "" != c.isGuess {
+			t.Errorf("after %s, the guess is %q", name, guessOf(ps[0]))
+		}
+	}
+	_, ps := changed(lifeOf("a", "h"))
+	if lasts := ps[0].dueFor(&Question{Record: abi.Record{Op: abi.OpPreempt, Checks: 1, Mono: 64e6}}); lasts != 64*ms {
+		t.Errorf("a slice of 64 MB lasts %d µs", lasts)
+	}
+}
+
 func TestLongWorkInAssemblyAfterTheChangeIsAssumed(t *testing.T) {
 	for count, assumed := range map[int]bool{4: false, 40: true} {
 		p, last := hashingFor(t, count)

@@ -134,13 +134,34 @@ func (p *process) noticed(now int64) bool {
 
 // try returns the fault that fires on an event, recorded or about to be, or nil.
 func (p *process) try(r *abi.Record) *abi.Rule {
-	if p.judge == nil || r.Flags&abi.Collect != 0 {
+	if p.judge == nil {
 		return nil
 	}
+	switch e, ok := p.exposureOf(r); {
+	case !ok:
+		return nil
+	case e.from == nil:
+		return p.judge.Disk(r.Time, r.Op)
+	default:
+		return p.arrival(e.socket, r.Time, e.form, e.from, e.method)
+	}
+}
+
+// An exposure is what a judge is told of an event. It is empty for a call on a file.
+type exposure struct {
+	socket *socket // nil if it has closed
+	form   faultmatch.Form
+	from   *faultmatch.Party
+	method []byte
+}
+
+// exposureOf reports false of an event on which no fault fires.
+func (p *process) exposureOf(r *abi.Record) (exposure, bool) {
 	d := p.descriptors[r.FD]
 	s, _ := d.(*socket)
 	from := cmp.Or(p.world.parties[cmp.Or(r.Peer, p.closed[r.Conn])], &faultmatch.Party{})
 	switch {
+	case r.Flags&abi.Collect != 0:
 	case r.Kind == abi.Deliver, r.Kind == abi.Syscall && r.OnlyAsks():
 		if r.Flags&abi.Headed != 0 {
 			sender := *from
@@ -148,13 +169,13 @@ func (p *process) try(r *abi.Record) *abi.Rule {
 		} else if s != nil && s.peer != nil {
 			from = p.world.parties[uint64(s.peer.owner.Process.ID)]
 		}
-		return p.arrival(s, r.Time, faultmatch.FormOf(r, false), from, r.Data)
+		return exposure{s, faultmatch.FormOf(r, false), from, r.Data}, true
 	case r.Kind == abi.Read && s != nil && (r.Offset == 0 || s.kind == abi.Datagrams):
-		return p.arrival(s, r.Time, faultmatch.FormOf(r, s.kind == abi.Datagrams), from, nil)
-	case (r.Kind == abi.Syscall || r.Kind == abi.Pending) && r.FD != 1 && r.FD != 2 && isOnDisk(d, r.Op):
-		return p.judge.Disk(r.Time, r.Op)
+		return exposure{s, faultmatch.FormOf(r, s.kind == abi.Datagrams), from, nil}, true
+	case r.Kind == abi.Syscall || r.Kind == abi.Pending:
+		return exposure{}, r.FD != 1 && r.FD != 2 && isOnDisk(d, r.Op)
 	}
-	return nil
+	return exposure{}, false
 }
 
 // isOnDisk reports whether a disk fault applies to a call on a descriptor. As it does live, it spares output, and devices but for a sync.

@@ -1,6 +1,8 @@
 package simkernel
 
 import (
+	"cmp"
+
 	"encoding/binary"
 	"slices"
 
@@ -22,14 +24,14 @@ func (p *process) dueFor(q *Question) int64 {
 	soonest := p.last.Time + p.pace
 	slice, inAssembly := p.slowSlice(q)
 	// An outside client's next turn must not come before the goroutine that answers its last one has run.
-	if q.Op == abi.OpWait || q.Op == abi.OpPreempt && q.Checks >= p.Tempo.SliceChecks() || inAssembly {
+	if q.Op == abi.OpWait || q.Op == abi.OpPreempt && q.Checks >= p.Tempo.SliceChecks() || inAssembly || p.assemblyTime(q) > 0 {
 		for _, s := range p.sockets {
 			s.paused = false
 		}
 	}
 	switch q.Op {
 	case abi.OpPreempt: // the pace of the other events includes the poll's own time
-		return p.last.Time + max(1, p.Tempo.Computing(q.Checks), slice)
+		return p.last.Time + max(1, p.Tempo.Computing(q.Checks), cmp.Or(slice, p.assemblyTime(q)))
 	case abi.OpWait:
 	default:
 		return soonest
@@ -157,6 +159,8 @@ func (p *process) simulateNext(now int64) error {
 			}
 		case abi.Signal:
 			r.Op, r.Checks = q.Op, preemptedAfter(q)
+		case abi.Fault: // so that a rerun of this rerun knows what stood
+			r.Op, r.Checks, r.Flags, r.Data = q.Op, preemptedAfter(q), abi.Standing, fate.Data
 		}
 		return p.happen(&r, nil, p.Tempo.SliceChecks())
 	}
@@ -174,6 +178,7 @@ func (p *process) simulateNext(now int64) error {
 	p.noteAdvanced(&r, next)
 	p.noteContent(q, &r, payload)
 	p.noteComputing(q, &r)
+	p.doubtStandingFaults(&r)
 	if p.world.Scope != nil {
 		p.noteScoped(q, &r)
 	}
@@ -191,7 +196,7 @@ func (p *process) simulateNext(now int64) error {
 
 // faultMayFireAt reports whether a fate can come at a question.
 func faultMayFireAt(fate *abi.Record, q *Question) bool {
-	return (fate.Kind != abi.Signal || waits(q)) && (fate.Kind != abi.Checkpoint || q.Op != abi.OpPages)
+	return (fate.Kind != abi.Signal && fate.Kind != abi.Fault || waits(q)) && (fate.Kind != abi.Checkpoint || q.Op != abi.OpPages)
 }
 
 // checksAfter is how many preemption checks the process may make after an event. Each question starts

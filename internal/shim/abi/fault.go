@@ -69,6 +69,18 @@ const (
 // RefusedText is the text of the error that a call gets from Refused.
 const RefusedText = "reprise: an injected fault failed this call"
 
+// Standing marks a Fault that is no firing, and is to everyone but a rerun the empty Poll that it gives. Its Data lists the faults that
+// could yet fire in the process; see faultmatch.List. There is one whenever that list changes, and after each Checkpoint unless it is empty.
+const Standing = Late
+
+// IsFiring reports whether r is that of a fault.
+func (r *Record) IsFiring() bool { return r.Kind == Fault && !r.ListsFaults() }
+
+// ListsFaults reports whether r is marked Standing.
+func (r *Record) ListsFaults() bool {
+	return r.Kind == Fault && r.Flags&Standing != 0 && (r.Op == OpWait || r.Op == OpPreempt)
+}
+
 // FailsReply reports whether r is a fault that gave a caller an error in place of a reply, which ends its call.
 func (r *Record) FailsReply() bool {
 	return r.Kind == Fault && r.Op == OpDeliver && r.Flags&Reply != 0 && r.Result == Refused

@@ -6,3 +6,9 @@ import "reprise.dev/reprise/internal/shim/abi"
 func Covers(r *abi.Rule, form Form, from, to *Party, method []byte) bool {
 	return applies(r, form, from) && joins(r, from, to) && calls(&r.Method, method)
 }
+
+// CoversCall is Covers for a system call about a file.
+func CoversCall(r *abi.Rule, op abi.Op) bool {
+	call := abi.NameOf(DiskCall(op))
+	return r.Kind == abi.Disk && call.Size > 0 && matches(&r.Method, call.Text())
+}

@@ -288,10 +288,9 @@ func DiskCall(op abi.Op) string {
 
 // Disk returns the fault that fires on a system call about a file, or nil.
 func (j *Judge) Disk(now int64, op abi.Op) (fired *abi.Rule) {
-	call := abi.NameOf(DiskCall(op))
 	for i := range j.count {
 		t := &j.cases[i]
-		if t.Kind == abi.Disk && t.inForce(now) && call.Size > 0 && matches(&t.Method, call.Text()) && j.fires(t) && fired == nil {
+		if t.inForce(now) && CoversCall(&t.Rule, op) && j.fires(t) && fired == nil {
 			fired = &t.Rule
 		}
 	}

@@ -66,3 +66,16 @@ done:
 	XORL	AX, AX
 	XORL	DX, DX
 	RET
+
+// What differs between drivers never enters a register.
+TEXT ·Assembles(SB),NOSPLIT|NOFRAME,$0-8
+	MOVQ	$const_base, BX
+	MOVQ	bytes+0(FP), AX
+	CMPB	control_Metered(BX), $0
+	JEQ	done
+	ADDQ	AX, control_Assembled(BX)
+	SUBQ	AX, control_Allowance(BX)
+	JGT	done
+	MOVQ	$0, control_Limit(BX)
+done:
+	RET

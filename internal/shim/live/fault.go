@@ -17,6 +17,10 @@ type faults struct {
 	cleared uint64            // the first event after the latest clearing of a fault that had matched something
 	crash   bool              // once the answer in hand is recorded
 	note    [faultmatch.MaxNote]byte
+
+	listed      uint64 // the digest of the rules that the log last gave as standing
+	listedAfter int64  // how many checkpoints there had been then
+	list        [faultmatch.MaxList]byte
 }
 
 // awaitPlans introduces the process to its judge. The bell wakes it if a plan comes as it sleeps.
@@ -116,9 +120,9 @@ func (d *netLayer) fire(x *exchange, rule *abi.Rule, result int64, ends bool, me
 	d.faults.crash = rule.Kind == abi.Crash
 }
 
-// faultWait answers a look for input with a crash, a pause, a step of the clock or the failure of a fault, if one is due.
+// faultWait answers a look for input with a crash, a pause, a step of the clock, the failure of a fault or the list of those that stand, if one is due.
 func (d *netLayer) faultWait(x *exchange) bool {
-	if d.faults.Idle() || d.poller.count > 0 {
+	if d.faults.Idle() && d.faults.listed == 0 || d.poller.count > 0 {
 		return false
 	}
 	if note := d.faults.Failure(d.faults.note[:]); note != nil {
@@ -129,8 +133,24 @@ func (d *netLayer) faultWait(x *exchange) bool {
 	if rule != nil {
 		d.fire(x, rule, 0, ends, nil)
 		d.clock.step = d.faults.Step()
+		return true
 	}
-	return rule != nil
+	if !d.owesList() {
+		return false
+	}
+	f, now := &d.faults, d.clock.fleet()
+	f.listed, f.listedAfter = f.Standing(now), ring().Checkpoints
+	x.record.Kind, x.note = abi.Fault, spanOf(f.List(f.list[:], now))
+	x.record.Flags |= abi.Standing
+	return true
+}
+
+// owesList reports whether the latest segment lacks the list of the faults that now stand. Only one that can be rerun needs it.
+func (d *netLayer) owesList() bool {
+	f := &d.faults
+	standing := f.Standing(d.clock.fleet())
+	isOwed := standing != f.listed || standing != 0 && f.listedAfter != ring().Checkpoints
+	return isOwed && !d.log.messages && !d.log.lost
 }
 
 // partyOf names the sender of a hello. With no hello, it is outside.

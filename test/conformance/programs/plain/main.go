@@ -6,6 +6,7 @@ import . "example.com/programs/program"
 func main() {
 	Main(map[string]Func{
 		"searcher":     searcher,
+		"hasher":       hasher,
 		"goroutines":   goroutines,
 		"datarace":     dataRace,
 		"servedrace":   servedRace,

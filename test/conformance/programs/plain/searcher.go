@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/sha512"
 	"fmt"
 	"sync/atomic"
 
@@ -24,5 +25,25 @@ func searcher(context.Context) {
 	for lines := bufio.NewScanner(c); lines.Scan(); {
 		fmt.Println(lines.Text(), rounds.Load())
 		Must(fmt.Fprintln(c, rounds.Load()))
+	}
+}
+
+// hasher echoes the lines of its clients. Once one has said "evict", each "digest" hashes 16 MB first.
+func hasher(context.Context) {
+	var evicted atomic.Bool
+	l := Listen()
+	fmt.Println("listening")
+	for {
+		c := Must(l.Accept())
+		go func() {
+			for lines := bufio.NewScanner(c); lines.Scan(); {
+				if lines.Text() == "evict" {
+					evicted.Store(true)
+				} else if lines.Text() == "digest" && evicted.Load() {
+					sha512.Sum512(make([]byte, 16<<20))
+				}
+				Must(fmt.Fprintln(c, lines.Text()))
+			}
+		}()
 	}
 }

@@ -1,3 +1,0 @@
-module example.com/te-hasher
-
-go 1.24
