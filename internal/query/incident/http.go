@@ -122,9 +122,9 @@ func (inc *Incident) newStub(calls []Call, remedy string) *stub {
 	return &stub{calls: calls, hasMade: make([]bool, len(calls)), remedy: remedy, ignoresValues: inc.lacksMachine(), seen: map[string]bool{}}
 }
 
-func (*stub) CatchUp()               {}
-func (*stub) Next() int64            { return math.MaxInt64 }
-func (*stub) Advance(int64) bool     { return true }
+func (*stub) CatchUp()                       {}
+func (*stub) Next() int64                    { return math.MaxInt64 }
+func (*stub) Advance(int64) bool             { return true }
 func (*stub) MovedWrite(int64) (int64, bool) { return 0, false }
 
 func (s *stub) Attach(_ *window.Process, _ *baseline.Opening, deliver func(simkernel.Reply)) simkernel.Line {
