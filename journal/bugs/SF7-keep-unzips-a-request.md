@@ -1,9 +1,10 @@
 # SF7: `keep` decompresses a request
 
-State: open
+State: fixed
 
 **Found by** a test of `keep`.
 **How it showed.** Two deliveries of a gzipped, signed webhook raced. `keep` exited 1, and blamed what a process had learned before the window.
-**Cause.** The file has each request as `find` shows it, so the builds get its decompressed body, with no `Content-Encoding`.
-**Not yet tried.** Compressing it again would not give the bytes that were signed. The file needs the recorded ones.
-**Test.** `test/known/testdata/SF7-keep-unzips-a-request.py`.
+**Cause.** The file had each request as `find` shows it, so the builds got its decompressed body, with no `Content-Encoding`.
+**Fix.** The file also has the bytes as they came, in `encoded_body`, and those are sent. Compressing again would not give the bytes that were signed. So that is done only if the body must name an id that this run made up.
+**Test.** `TestABodyCanBeHadAsItWasSent`, `TestACompressedRequestIsSentAsItCame`.
+**Cost.** `keep` replays once more the processes that got such a request. A file of 0.8 still sends the plain body.

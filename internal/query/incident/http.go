@@ -1,6 +1,8 @@
 package incident
 
 import (
+	"bytes"
+	"compress/gzip"
 	"maps"
 	"math"
 	"net/http"
@@ -97,13 +99,47 @@ func (inc *Incident) words(request int, replies []*httpwire.Message) []byte {
 			}
 		}
 	}
-	m, _ := parse(token.ReplaceAllStringFunc(inc.Requests[request].Text, func(word string) string {
+	r := &inc.Requests[request]
+	m, _ := parse(token.ReplaceAllStringFunc(r.Text, func(word string) string {
 		if other, ok := renamed[word]; ok {
 			return other
 		}
 		return word
 	}))
+	r.encode(m)
 	return m.Bytes()
+}
+
+var encodingLine = regexp.MustCompile(`(?im)^content-encoding: *(.*)$`)
+
+// encodingsOf returns the values of a message's Content-Encoding.
+func encodingsOf(text string) (all []string) {
+	head, _, _ := strings.Cut(text, "\n\n")
+	for _, line := range encodingLine.FindAllStringSubmatch(head, -1) {
+		all = append(all, line[1])
+	}
+	return all
+}
+
+// encode gives the request, as it is about to be sent, the encoding that it had. A body that names a new id is compressed afresh, or else sent plain.
+func (r *Request) encode(m *httpwire.Message) {
+	recorded, _ := parse(r.Text)
+	encodings := encodingsOf(r.Text)
+	switch {
+	case len(r.Encoded) == 0:
+		return
+	case bytes.Equal(m.Body, recorded.Body):
+		m.Body = r.Encoded
+	case slices.Equal(encodings, []string{"gzip"}):
+		var b bytes.Buffer
+		z := gzip.NewWriter(&b)
+		_, _ = z.Write(m.Body) // a Buffer does not fail
+		_ = z.Close()
+		m.Body = b.Bytes()
+	default:
+		return
+	}
+	m.Header["Content-Encoding"] = encodings
 }
 
 // A stub gives the recorded replies of one server. It is a simkernel.Copy.

@@ -52,3 +52,17 @@ func TestALaterRequestNamesTheIDThatThisRunMadeUp(t *testing.T) {
 		}
 	}
 }
+
+func TestACompressedRequestIsSentAsItCame(t *testing.T) {
+	inc := Incident{Requests: []Request{
+		{Text: "POST /open\n\n", Reply: "200 OK\n\nb111"},
+		{Text: "POST /pay\nContent-Encoding: gzip\nContent-Length: 6\n\nbasket b111", Encoded: []byte("signed")},
+	}}
+	for id, body := range map[string]string{"b111": "signed", "b222": "\x1f\x8b"} {
+		reply, _ := parse("200 OK\n\n" + id)
+		sent, ok := httpwire.ParseRequest(inc.words(1, []*httpwire.Message{reply}))
+		if !ok || sent.Header.Get("Content-Encoding") != "gzip" || !strings.HasPrefix(string(sent.Body), body) {
+			t.Errorf("after the id %s it sends %+v", id, sent)
+		}
+	}
+}

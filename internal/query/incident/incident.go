@@ -75,6 +75,8 @@ type Request struct {
 	Answered int64  `json:"answered_us,omitempty"`
 	Text     string `json:"request"`
 	Reply    string `json:"reply,omitempty"`
+	// Encoded is its body as it came, if it had a Content-Encoding. Text has that decompressed.
+	Encoded []byte `json:"encoded_body,omitempty"`
 	// IsExtra says that it is not the story's, but prepares what that needs.
 	IsExtra bool `json:"extra,omitempty"`
 }

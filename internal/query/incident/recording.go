@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -30,6 +31,7 @@ type recording struct {
 	byID        map[format.EventID]*inspect.Message
 	begins      int64
 	ends        int64
+	encoded     map[format.EventID][]byte // the bodies of the requests that have a Content-Encoding
 	clients     map[string]bool           // the recorded processes that only send the story's requests, and so are played like the outside
 	lives       map[string]*baseline.Life // by name, those that were running as the story began
 	routes      []simkernel.Route
@@ -54,6 +56,9 @@ func readRecording(ctx context.Context, r *verdict.Rerunner, p verdict.Predicate
 		rec.begins = min(cmp.Or(rec.begins, m.Record.Time), m.Record.Time)
 	}
 	rec.findClients()
+	if err := rec.findEncoded(ctx); err != nil {
+		return nil, err
+	}
 	w := r.Window.Window
 	lives, err := baseline.Lives(w, rec.begins, rec.ends)
 	if err == nil {
@@ -98,6 +103,29 @@ func (rec *recording) findClients() {
 	for _, m := range served {
 		delete(rec.clients, m.Process)
 	}
+}
+
+// findEncoded replays the processes that were sent a compressed request, if any was, for its very bytes. They may be signed.
+func (rec *recording) findEncoded(ctx context.Context) error {
+	var processes []string
+	isEncoded := map[format.EventID]bool{}
+	for _, m := range rec.byID {
+		if isRequest(m, inspect.Deliver) && rec.isFromOutside(m) && len(encodingsOf(*m.Body)) > 0 {
+			processes, isEncoded[m.ID] = append(processes, m.Process), true
+		}
+	}
+	if len(processes) == 0 {
+		return nil
+	}
+	in := rec.Window
+	said, err := in.FindIn(ctx, in.Window, inspect.Search{Processes: sorted(processes), To: in.To, WholeBodies: true, AsSent: true})
+	rec.encoded = map[format.EventID][]byte{}
+	for _, m := range said {
+		if isEncoded[m.ID] && !m.Part {
+			_, rec.encoded[m.ID], _ = bytes.Cut(m.Sent, []byte("\n\n"))
+		}
+	}
+	return err
 }
 
 func (rec *recording) isFromOutside(m *inspect.Message) bool {
@@ -176,7 +204,7 @@ func (rec *recording) serversAt(address string) (names []string) {
 
 // requestOf returns a delivered one as a script has it.
 func (rec *recording) requestOf(m *inspect.Message) (Request, error) {
-	r := Request{Process: m.Process, Arrived: m.Record.Time, Text: *m.Body, IsExtra: !rec.InStory[m.ID]}
+	r := Request{Process: m.Process, Arrived: m.Record.Time, Text: *m.Body, Encoded: rec.encoded[m.ID], IsExtra: !rec.InStory[m.ID]}
 	if _, ok := parse(r.Text); !ok || isGRPC(*m.Method) {
 		return r, fmt.Errorf("%s came to %s from the outside, and only requests of HTTP can be kept; record its client too", *m.Method, m.Process)
 	}

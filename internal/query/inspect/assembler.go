@@ -38,6 +38,8 @@ type eventContent struct {
 	streamed []streamedPart
 	unframed []byte
 
+	isAsSent bool // see Search.AsSent
+
 	// noInput says, of a part that was sent, that its process took nothing in between the head and the part.
 	noInput bool
 
@@ -106,6 +108,7 @@ type assembler struct {
 	openings   map[opener]*eventContent  // metadata that may yet prove to go with a message
 	rawReads   map[int32]*rawRead
 	wires      *Wires
+	asSent     bool // see Search.AsSent
 
 	// clock counts the time that the process has waited, and a little for each other event, so that a
 	// stall does not cut a body in parts.
@@ -158,7 +161,7 @@ func (a *assembler) observe(r *abi.Record, said []byte, wanted bool) error {
 	passage := a.wires.Event(r, said)
 	if said = passage.Plain; wanted {
 		u := a.newEventContent()
-		u.record, u.said = *r, append(u.said, said...)
+		u.record, u.said, u.isAsSent = *r, append(u.said, said...), a.asSent
 		if passage.Wire != nil {
 			a.passed(u, passage)
 		}
@@ -242,7 +245,7 @@ func (a *assembler) part(of *abi.Record, part []byte) error {
 		u := a.home(head, of)
 		a.grow(u, of)
 		u.metadata = append(u.metadata, part...)
-	case abi.PartTraits(of.Result)&abi.Encoded != 0:
+	case abi.PartTraits(of.Result)&abi.Encoded != 0 && !a.asSent:
 		return a.decode(head, of, part)
 	default:
 		return a.add(head, of, part)

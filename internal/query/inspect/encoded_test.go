@@ -155,3 +155,11 @@ func TestABodyThatNobodyReadsIsNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestABodyCanBeHadAsItWasSent(t *testing.T) {
+	f, wire := newBodyFeeder(t), compress(abi.Gzip, "a signed body")
+	f.asSent = true
+	if f.deliver(abi.Gzip, wire[:5], wire[5:]); f.named() != 0 || !bytes.Equal(f.said.Bytes(), wire) {
+		t.Errorf("it is %q", f.said.Bytes())
+	}
+}

@@ -26,6 +26,8 @@ type Search struct {
 	WholeBodies bool
 	// Streams, with WholeBodies and no Text, is for a reader that searches the messages itself. It gives them their Later and Unframed.
 	Streams bool
+	// AsSent leaves compressed bodies as they are, and gives messages their Sent.
+	AsSent bool
 	// Most, if not 0, ends a search with ErrCrowded once one replay has found more than so many.
 	Most int
 	// Covered, if set, is given what FindIn could not see into.
@@ -72,6 +74,8 @@ type Message struct {
 	// Later says by which events the rest of a whole Body passed, and Unframed has the payloads of a read or a write of WebSocket's frames.
 	Later    []LaterPart `json:"-"`
 	Unframed string      `json:"-"`
+	// Sent has the exact bytes of Body, if the search was AsSent.
+	Sent []byte `json:"-"`
 
 	askedAt uint64 // of a read that only answers a store's operations: the earliest write of their requests
 }
@@ -215,6 +219,9 @@ func (in *Inspector) describeContent(u *eventContent) (Message, error) {
 	m, err := in.message(u.segment, &u.record, said)
 	err = cmp.Or(err, in.MarkOrder(&m.Event))
 	u.names().addTo(&m)
+	if u.isAsSent {
+		m.Sent = u.said
+	}
 	if u.through != 0 {
 		m.EndedAt = new(u.segment.Process.Event(u.through))
 	}

@@ -28,6 +28,7 @@ func (in *Inspector) newFinder(q Search, segments map[*window.Segment]bool, seam
 		search.streams, search.lastStream = map[channel]*rawStream{}, map[channel]*rawStream{}
 		search.edges.last = map[channel][]byte{}
 		search.assembler = in.newAssembler(s, q.tally, func(u *eventContent) error { return f.hear(search, u) })
+		search.asSent = q.AsSent
 		if seams != nil { // a host's search has none
 			search.wires = seams.wires.newWires(in, s)
 		}
