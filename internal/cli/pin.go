@@ -43,7 +43,10 @@ func pinAddCommand(a *app) *cobra.Command {
 			if unwitnessed := c.AwaitWitnesses(cmd.Context(), name); len(unwitnessed) > 0 {
 				fmt.Fprintf(cmd.ErrOrStderr(), "reprise: no host of %s has a copy of the pin yet; until one does, restoring every recorder from a backup forgets it\n", strings.Join(unwitnessed, " or "))
 			}
-			if !c.HasArchive() {
+			if uncopied := c.AwaitPinCopies(cmd.Context(), from.UnixMicro(), to.UnixMicro()); len(uncopied) > 0 {
+				fmt.Fprintf(cmd.ErrOrStderr(), "reprise: no second cluster has all of the part of %s yet; 'reprise pin list' shows when it is copied\n", strings.Join(uncopied, " or "))
+			}
+			if !c.HasArchive() && !c.CopiesPins() {
 				fmt.Fprintln(cmd.ErrOrStderr(), "reprise: the config has no archive, so losing a cluster's recorders loses its part of this window; pull it to keep a copy")
 			}
 			return a.printChangedPins(cmd, c)
@@ -100,8 +103,18 @@ func (a *app) printPins(cmd *cobra.Command, c *catalog.Catalog) error {
 		for _, cluster := range slices.Sorted(maps.Keys(lacking)) {
 			held = append(held, fmt.Sprintf("%s without %s", cluster, strings.Join(lacking[cluster], " and ")))
 		}
+		for i, group := range p.Clusters {
+			if c.CopiesPins() && !slices.Contains(p.Copied, group) {
+				held[i] += " (not yet copied)"
+			}
+		}
+		for _, group := range p.Copied {
+			if !slices.Contains(p.Clusters, group) {
+				held = append(held, group+" (only as a copy)")
+			}
+		}
 		return fmt.Sprintf("%s\t%s\t%s\t%s", p.Name, showTime(p.From), showTime(p.To), strings.Join(held, ", ")),
-			map[string]any{"name": p.Name, "from": window.Time(p.From), "to": window.Time(p.To), "clusters": p.Clusters, "lost": p.Lost, "awaited": awaited}
+			map[string]any{"name": p.Name, "from": window.Time(p.From), "to": window.Time(p.To), "clusters": p.Clusters, "copied": p.Copied, "lost": p.Lost, "awaited": awaited}
 	})
 	return cmp.Or(err, errors.Join(unsure, losses))
 }

@@ -61,6 +61,10 @@ type Recording struct {
 	Archive        string    `yaml:"archive,omitempty"` // the URL of an S3 bucket that everything is copied to
 	CompanionPorts PortRange `yaml:"companion_ports,flow"`
 
+	// LocalPins keeps pinned time and the audit log in their own cluster, which saves the traffic and the room of a second copy. It is off
+	// because with no Archive they are then lost with that cluster. Set it if data may not be stored in another region. See journal/copying-pins.md.
+	LocalPins bool `yaml:"local_pins,omitempty"`
+
 	// SearchWhenBusy lets a search of the payload cache compete with the host's services for their cores. It is off because
 	// that can delay them; a search then gets only idle time, and a host that has none is searched by replay. Set it
 	// where batch work fills the cores. See journal/payload-cache.md.
@@ -131,6 +135,9 @@ func (r Recording) RunUp() time.Duration { return max(15*time.Minute, 8*r.Checkp
 
 // PinMargin is how far beyond a window, either way, lies what a pull of it may read.
 func (r Recording) PinMargin() time.Duration { return r.RunUp() + 2*r.CheckpointEvery }
+
+// CopiesPins reports whether pinned time is also stored in a second cluster, if the fleet has one.
+func (r Recording) CopiesPins() bool { return r.Archive == "" && !r.LocalPins }
 
 // Load reads and checks a config file.
 func Load(path string) (*Config, error) {

@@ -14,10 +14,16 @@ State: partly fixed
 
 **Cost.** `pin add` takes as long as listing its time, up to 30 s.
 
-**Left.** The data is still lost, as `TestKnownIssueAPinIsLostWithItsCluster` shows. Copying pinned time to another cluster was not built: readers would need a second kind of archive, and data would leave its region by default.
+The team's server lists the pins each minute, and says if one was removed: `TestAPinThatIsRemovedIsNoLongerShownAsHeld`.
 
-Refusing a pin when there is no archive was also rejected. A pin then still guards against expiry, which is the likelier loss, and that is the default setting. No code was written for either.
+## The loss itself (KB1)
 
-No default can be safe. A copy that outlasts a cluster must be outside it, and with no archive the config names no such place but another cluster, which a fleet may not have.
-So what is left is that nothing says otherwise. `pin add` warns, and `pin list` judges. The team's server went on calling an investigation pinned after its pin had been removed or lost.
-It now lists the pins each minute, and says so: `TestAPinThatIsRemovedIsNoLongerShownAsHeld`. It does not judge whether a cluster still has the data of a pin that is listed.
+**Cause.** With no archive, all copies of a cluster's data were on its own recorders.
+
+**Fix.** Each group [copies its pinned time](../copying-pins.md) and its audit log to the next cluster, by default. Readers use that copy as they would an archive.
+
+**Test.** `TestAPinOutlivesItsCluster`, `TestACopyIsKeptJustAsLongAsItsPin`, `TestAnEmptiedHolderGetsItsCopyAgain` and `TestAnAuditLogOutlivesItsCluster` in `internal/store/catalog`.
+
+**Cost.** Pins take twice the room, and cross between regions once. `pin add` waits up to 20 s for the copy.
+
+**Left.** Time that is not pinned is still lost with its cluster, as `TestKnownIssueUnpinnedTimeIsLostWithItsCluster` shows. To copy all of it would double every disk and send all data between regions, which the archive does at a fraction of the price. A fleet of one cluster has no second place but an archive.

@@ -69,6 +69,9 @@ type Copied struct {
 	Needed bool
 
 	of string // the title of its group
+	// holders are the groups of other clusters that have its pinned time. If there are any, they stand in for an archive.
+	holders []int
+	pinned  seal.Stretches // that time
 	// fills says that the recorders lack some summaries that the archive has, as they do once they are
 	// all restored from a backup, so that it is read beside them.
 	fills bool
@@ -110,7 +113,7 @@ func (c *Copied) adds(live seal.Manifest) bool {
 // said, and waits longer if that was nothing.
 func (c *Catalog) consult(ctx context.Context, i int) func(live seal.Manifest, failure error) Copied {
 	if c.archives == nil {
-		return func(seal.Manifest, error) Copied { return Copied{} }
+		return func(live seal.Manifest, failure error) Copied { return c.pinCopies.of(c.groups[i], live, failure) }
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	answer := make(chan Copied, 1)
@@ -177,7 +180,7 @@ func (c *Catalog) archived(ctx context.Context, v *view, i int, from, to int64) 
 	if len(copied.Manifest.Stored) == 0 || !copied.isRead() && from >= copied.horizon {
 		return nil
 	}
-	items, err := c.archives[i].Summaries(ctx, from, to)
+	items, err := c.copiedSummaries(ctx, v, i, from, to)
 	copied.Failure = cmp.Or(copied.Failure, err)
 	for _, it := range items {
 		entries = append(entries, client.Entry{ID: it.ID, Time: it.Time, Summary: it.Summary})
@@ -194,7 +197,10 @@ type source interface {
 // first even if they were emptied, since they put the pull in the audit log.
 func (c *Catalog) sources(v *view, i int) []source {
 	recorders, copied := c.groups[i], v.copies[i]
-	if copied.Turn == 0 && copied.Failure == nil { // there is no archive, or it is empty
+	if c.archives == nil {
+		return c.sourcesWithHolders(v, i)
+	}
+	if copied.Turn == 0 && copied.Failure == nil { // it is empty
 		return []source{recorders}
 	}
 	archived := c.archives[i].Chunks(copied.listed.From, copied.listed.To)
@@ -209,6 +215,6 @@ func (c *Catalog) archiveHas(ctx context.Context, v *view, i int, from int64) bo
 	if v.copies[i].Turn == 0 {
 		return false
 	}
-	items, _ := c.archives[i].Summaries(ctx, from, from+page.Microseconds()) // a failure shows when the page is read
+	items, _ := c.copiedSummaries(ctx, v, i, from, from+page.Microseconds()) // a failure shows when the page is read
 	return len(items) > 0
 }

@@ -58,6 +58,7 @@ type Catalog struct {
 	destroyed       map[format.Hash]bool // the chunks of which the pull in progress has found no copy
 	lookTimeout     time.Duration        // replaces reachTimeout in a look, if it is set
 	patience        time.Duration        // how long a look waits for an archive, if the call in progress may need one
+	pinCopies       pinCopies            // for the look in progress
 }
 
 // Open returns the catalog of a fleet. It connects when first used.
@@ -110,6 +111,7 @@ type view struct {
 	expired   seal.Stretches   // what some cluster no longer keeps, which includes what follows
 	deleted   seal.Stretches   // expired, but for what is only forgotten
 	gone      seal.Stretches   // deleted, but for what the recorders keep just before other time
+	pinned    seal.Stretches   // in any group that answered
 	forgotten []seal.Stretches // by cluster: the time whose hosts are not all known
 	clusterOf []int            // by group
 	// unlistedGroups has the time that may need a group which was taken out of the config, by its title.
@@ -218,7 +220,7 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 	if err := c.noteUnlisted(v); err != nil {
 		return nil, err
 	}
-	v.gone = v.expired
+	v.gone, v.pinned = v.expired, pinnedIn(kept)
 	v.noteSplits(nows)
 	v.now, v.sealed = slices.Max(nows), seal.Stretches{}.With(slices.Concat(sealed...)...)
 	for i := range c.groups {

@@ -28,7 +28,7 @@ func (v *view) firstHost(cluster string) int64 {
 func (v *view) noteExpired(i int, first int64, kept retention.Kept) {
 	copied := &v.copies[i]
 	copied.horizon = kept.Horizon
-	archived := copied.Gaps.Around(1, copied.Through)
+	archived := copied.Gaps.Around(1, copied.Through).With(copied.pinned...)
 	expired := kept.Expired(first)
 	v.expired = v.expired.With(expired.Without(archived)...)
 	for _, s := range expired { // a sweep keeps the run-up of whatever it keeps, which is far longer
@@ -70,7 +70,7 @@ func (v *view) checkKept(from, to int64) error {
 		}
 	}
 	where := "see keep_for in the config"
-	if slices.ContainsFunc(v.copies, func(c Copied) bool { return c.Turn > 0 }) {
+	if slices.ContainsFunc(v.copies, func(c Copied) bool { return c.Turn > 0 && c.holders == nil }) {
 		where = "'reprise status' lists the archive's gaps"
 	}
 	return fmt.Errorf("some of that time has expired: only pinned windows are kept up to %s; %s",

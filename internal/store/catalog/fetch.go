@@ -195,6 +195,9 @@ func (f *fetcher) some(ctx context.Context, cluster int, batch []format.Hash, ho
 			chunks = f.clusters[other].Some(ctx, client.IDs(batch))
 		}
 	}
+	if spare, ok := f.sources[cluster][len(f.sources[cluster])-1].(spareSource); ok && len(chunks) == 0 {
+		chunks = spare.Some(ctx, client.IDs(batch))
+	}
 	if len(chunks) == 0 {
 		chunks = make([][]byte, len(batch))
 	}

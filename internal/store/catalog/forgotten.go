@@ -30,7 +30,7 @@ func (c *Catalog) recallHosts(ctx context.Context, v *view, from int64) error {
 	from = max(1, from-3*c.settings.RunUp().Microseconds())
 	for i, forgotten := range v.forgotten {
 		wanted := forgotten.Within(from, math.MaxInt64)
-		if len(wanted) == 0 || v.copies[i].Turn == 0 {
+		if len(wanted) == 0 || c.archives == nil || v.copies[i].Turn == 0 {
 			continue
 		}
 		all, horizon := v.manifests[i], v.manifests[i].Roster.Horizon

@@ -198,7 +198,7 @@ func (c *Catalog) lastSummaries(ctx context.Context, v *view, hosts []hostid.ID)
 				entries, _, _ = cluster.Skim(ctx, client.TopicSummaries, stored, stored, 0, func(client.ID) bool { return false })
 			}
 			if copied := &v.copies[i]; copied.Turn > 0 && (copied.isRead() || stored < copied.horizon) {
-				items, _ := c.archives[i].Summaries(ctx, stored, stored) // one that fails has none
+				items, _ := c.copiedSummaries(ctx, v, i, stored, stored) // one that fails has none
 				for _, it := range items {
 					entries = append(entries, client.Entry{Summary: it.Summary})
 				}

@@ -5,17 +5,17 @@ package catalog
 import (
 	"testing"
 
-	"reprise.dev/reprise/internal/must"
+	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/recorder/recordertest"
 )
 
-func TestKnownIssueAPinIsLostWithItsCluster(t *testing.T) {
-	t.Parallel()
-	s := newSite(t, "us", "eu")
-	s.record("eu", "eu-host", 0, 10)
-	s.record("us", "us-host", 0, 20)
-	must.Do(t, s.open().Pin(t.Context(), "incident", s.at(4), s.at(5)))
-	s.empty("eu")
-	s.record("eu", "eu-host", 10, 20)
-	s.expectPull(s.open(), 4, 5, seal.Sealed)
+func TestKnownIssueUnpinnedTimeIsLostWithItsCluster(t *testing.T) {
+	recordertest.InVirtualTime(t, func(t *testing.T) {
+		s, c := pinnedSite(t, func(*config.Config) {})
+		s.record("us", "us-host", 60, 70)
+		s.empty("eu")
+		s.record("eu", "eu-host", 60, 70)
+		s.expectPull(c, 40, 41, seal.Sealed)
+	})
 }

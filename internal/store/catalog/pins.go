@@ -46,7 +46,8 @@ type Pin struct {
 	Name     string
 	From, To int64
 	Clusters []string
-	// VerifyPins sets these three.
+	// VerifyPins sets these four.
+	Copied  []string    // the groups whose part another cluster has; one that was rebuilt is not among the Clusters
 	Problem error       // why a pull of all of it is refused for good, or nil; it is an ErrPinLost or an ErrPinLacking
 	Lost    []string    // the clusters that have lost some of their part of it
 	Awaited []hostid.ID // the hosts that have yet to account for some of its past; their clusters may or may not have been given that
@@ -81,7 +82,7 @@ func (c *Catalog) ReachablePins(ctx context.Context) (pins []Pin, unsure, unread
 			}
 			i := slices.IndexFunc(pins, func(o Pin) bool { return o.Name == p.Name && o.From == p.From && o.To == p.To })
 			if i < 0 {
-				i, pins = len(pins), append(pins, Pin{Name: p.Name, From: p.From, To: p.To, Clusters: []string{}, Lost: []string{}})
+				i, pins = len(pins), append(pins, Pin{Name: p.Name, From: p.From, To: p.To, Clusters: []string{}, Copied: []string{}, Lost: []string{}})
 			}
 			if p.State == retention.Held {
 				pins[i].Clusters = append(pins[i].Clusters, cluster.Name)
@@ -95,6 +96,9 @@ func (c *Catalog) ReachablePins(ctx context.Context) (pins []Pin, unsure, unread
 
 // HasArchive reports whether windows outlive their clusters.
 func (c *Catalog) HasArchive() bool { return c.archives != nil }
+
+// CopiesPins reports whether pinned windows do so with no archive.
+func (c *Catalog) CopiesPins() bool { return c.settings.CopiesPins() && len(c.fleet.Clusters) > 1 }
 
 // pinSealTimeout bounds the judging of a new pin's time.
 const pinSealTimeout = 30 * time.Second

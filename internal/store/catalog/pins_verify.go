@@ -54,6 +54,13 @@ func (c *Catalog) VerifyPins(ctx context.Context, pins []Pin) (losses error) {
 	if err != nil {
 		return err
 	}
+	marks := c.holdersMarks(ctx, v)
+	for i, p := range pins {
+		pins[i].Copied = slices.DeleteFunc(c.copiedGroups(v, marks, p.From, p.To), func(group string) bool {
+			cluster := c.fleet.Group(group).Main().Name
+			return p.Problem != nil && !slices.Contains(p.Clusters, group) || slices.ContainsFunc(p.Awaited, func(host hostid.ID) bool { return host.Cluster == cluster })
+		})
+	}
 	return losses
 }
 

@@ -109,10 +109,14 @@ func (c *Catalog) allowSlowArchives(v *view, patience time.Duration) bool {
 func (c *Catalog) lookFor(ctx context.Context, span func(now int64) (from, to int64)) (*view, error) {
 	defer func() { c.patience = 0 }()
 	v, err := c.look(ctx)
-	if err == nil && c.allowSlowArchives(v, v.patienceFor(span(v.now))) {
+	if err != nil {
+		return nil, err
+	}
+	from, to := span(v.now)
+	if c.allowSlowArchives(v, v.patienceFor(from, to)) {
 		return c.look(ctx)
 	}
-	return v, err
+	return c.withPinCopies(ctx, v, from, to)
 }
 
 func between(from, to int64) func(int64) (int64, int64) {

@@ -56,6 +56,9 @@ const (
 	TopicLedgers   = "ledgers"   // a cluster's pins; these are only on its hosts
 	TopicMarks     = "marks"     // how much is copied; these are only in the archive
 
+	TopicCopies    = "copies"        // the summaries of another cluster's pinned time
+	TopicCopyMarks = "copies/marks/" // how much of that is copied; the name of its group follows
+
 	TopicPlanPieces = "plans/pieces"    // the plans themselves, which their heads name by hash
 	TopicOverviews  = "plans/overviews" // what opening a window needs of each plan; likewise
 )

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -20,7 +21,8 @@ import (
 // recorders alone may say is also signed with a recorder's certificate, and is no evidence without.
 func needsSignature(topic string) bool {
 	return topic == TopicManifests || topic == TopicReceipts || topic == TopicPlans || topic == TopicMarks ||
-		topic == TopicAudit || topic == TopicHandovers || topic == TopicSealed || topic == TopicDigests || topic == TopicFaults || topic == TopicContents || topic == TopicLedgers
+		topic == TopicAudit || topic == TopicHandovers || topic == TopicSealed || topic == TopicDigests || topic == TopicFaults || topic == TopicContents || topic == TopicLedgers ||
+		strings.HasPrefix(topic, TopicCopyMarks)
 }
 
 // maxChecked bounds the signatures that are remembered to be good. Every reader is shown the

@@ -27,17 +27,21 @@ const (
 )
 
 // gatherAudit does this recorder's part in keeping all of its cluster's audit log in the main group, until ctx ends.
+// A main group sends its own on to the cluster that holds its pinned time.
 func (r *recorder) gatherAudit(ctx context.Context) {
+	to := r.cluster.Main()
 	if r.cluster.IsMain() {
 		for r.noteRemovedGroups(ctx) != nil && client.Sleep(ctx, handoverEvery) {
 		}
-		return
+		if to = r.holderIn(r.fleet); to == nil {
+			return
+		}
 	}
 	var h handover
 	for failing := false; client.Sleep(ctx, handoverEvery); {
-		err := r.handOver(ctx, &h)
+		err := r.handOver(ctx, to.Main(), &h)
 		if err != nil && !failing && ctx.Err() == nil {
-			r.Log.Warn("cannot copy the audit log to the cluster's main group; still trying", "error", err)
+			r.Log.Warn("cannot copy the audit log to another group; still trying", "to", to.Main().Name, "error", err)
 		}
 		failing = err != nil
 	}
@@ -50,7 +54,7 @@ type handover struct {
 	sent  map[api.ID]int64 // and these, with their times
 }
 
-func (r *recorder) handOver(ctx context.Context, h *handover) error {
+func (r *recorder) handOver(ctx context.Context, to *client.Cluster, h *handover) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	if h.sent == nil || h.from != 0 && time.Since(h.whole) > wholeHandoverEvery {
@@ -75,7 +79,7 @@ func (r *recorder) handOver(ctx context.Context, h *handover) error {
 		for _, l := range some {
 			items = append(items, &api.Item{Label: l})
 		}
-		if err := r.cluster.Main().PutWrapped(ctx, items...); err != nil {
+		if err := to.PutWrapped(ctx, items...); err != nil {
 			return err
 		}
 		for _, l := range some {
@@ -85,10 +89,12 @@ func (r *recorder) handOver(ctx context.Context, h *handover) error {
 	if !current || now == 0 {
 		return nil
 	}
-	if h.from == 0 {
-		if err := r.cluster.Main().Put(ctx, audit.Handover{Group: r.cluster.Name}.Item()); err != nil {
+	if h.from == 0 && to == r.cluster.Main() {
+		if err := to.Put(ctx, audit.Handover{Group: r.cluster.Name}.Item()); err != nil {
 			return err
 		}
+	}
+	if h.from == 0 {
 		h.whole = time.Now()
 	}
 	h.from = max(1, now-recentEntries.Microseconds())

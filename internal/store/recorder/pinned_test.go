@@ -34,13 +34,13 @@ func TestAPinKeepsImagesThatWereReportedLongAfterIt(t *testing.T) {
 		report(5001, 5002, format.Report{Images: []format.Image{{Seq: 9, Pieces: []format.Hash{unneeded}}}}),
 	}
 	for _, order := range []string{"as shipped", "as repair may bring them"} {
-		s := &sweeper{recorder: &recorder{disk: newDisk(t)}, margin: 10, pins: []retention.Pin{{From: 100, To: 110}}}
+		s := &sweeper{recorder: &recorder{disk: newDisk(t)}, margin: 10, pinnedItems: pinnedItems{pins: []retention.Pin{{From: 100, To: 110}}}}
 		for _, summary := range summaries {
 			it := packtest.Item(client.TopicSummaries, summary.Time, 0)
 			it.Label.Summary = summary.Encode()
 			must.Do(t, s.disk.Put(it))
 		}
-		must.Do(t, s.findPinned())
+		must.Do(t, s.findPinned(s.disk, client.TopicSummaries))
 		if !s.pinned[needed] || s.pinned[unneeded] {
 			t.Errorf("%s: its own image is kept: %v, and a later one: %v", order, s.pinned[needed], s.pinned[unneeded])
 		}

@@ -271,6 +271,7 @@ func (r *recorder) run(ctx context.Context, others []*client.Recorder, dormant m
 	tasks.Go(func() { r.awakenModes(ctx, dormant) })
 	tasks.Go(func() { r.awaitWitnesses(ctx) })
 	tasks.Go(func() { r.gatherAudit(ctx) })
+	tasks.Go(func() { r.copyPins(ctx) })
 	tasks.Go(func() { r.announce(ctx) })
 	if r.member != nil {
 		tasks.Go(func() { r.member.Run(ctx) })

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/format"
-	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/disk"
@@ -26,9 +25,9 @@ const (
 	// latestKept is how many of each topic's latest items are kept, however old. A fleet that was
 	// off for a long time starts again from those.
 	latestKept = 16
-	// markCursor names the sweeper's place in its own disk's feed. No peer can have this name.
-	markCursor = " sweeper"
-	forever    = math.MaxInt64
+	// These name the sweeper's places in its own disk's feed. No peer can have such a name.
+	markCursor, copiesCursor = " sweeper", " copies"
+	forever                  = math.MaxInt64
 )
 
 // A sweeper deletes what no kept window needs.
@@ -46,24 +45,9 @@ type sweeper struct {
 
 	pinsRead map[string]bool // the other clusters whose pins have been read since the start
 
-	pins    []retention.Pin
-	margins map[retention.Key]int64 // each pin's own, since it may be of a time with longer epochs
-	silent  silentStreams
+	pinnedItems
 	removed map[string]int64 // see lastOfRemoved
-	heard   exchangeTimes
-	closing seal.Stretches  // its summaries close the cuts of pinned time
-	pinned  map[api.ID]bool // for a pin, or for a silent stream
-	// An agent with a backlog reports a checkpoint's image any time after its events.
-	images map[checkpoint]bool // those that pinned summaries start from
-	seen   map[string]int64    // by host, the latest summary that was compared with the pins
-	missed bool                // images grew after a summary that may hold one of them was passed over
-	latest map[string]int64    // by topic: items from this time on are among its latest
-}
-
-// A checkpoint is named by its process and its event number.
-type checkpoint struct {
-	process format.ProcessID
-	seq     uint64
+	latest  map[string]int64 // by topic: items from this time on are among its latest
 }
 
 // grace is how long after it has expired something is overdue.
@@ -75,7 +59,8 @@ func (r *recorder) grace() int64 {
 func (r *recorder) isOverdue() bool { return time.Since(r.listening).Microseconds() >= r.grace() }
 
 func (r *recorder) sweep(ctx context.Context) {
-	s := &sweeper{recorder: r, due: map[uint64]int64{}, spared: map[uint64]bool{}, pinsRead: map[string]bool{}, silent: silentStreams{}, margin: r.pinMargin()}
+	s := &sweeper{recorder: r, due: map[uint64]int64{}, spared: map[uint64]bool{}, pinsRead: map[string]bool{}, margin: r.pinMargin()}
+	s.silent = silentStreams{}
 	for failing := false; client.Sleep(ctx, cmp.Or(r.SweepEvery, cutsPerSweep*r.Config.CutEvery)); r.disk.Age() {
 		err := errors.Join(s.turn(ctx), r.disk.DrainOverflow())
 		if err != nil && !failing && ctx.Err() == nil {
@@ -121,15 +106,12 @@ func (s *sweeper) turn(ctx context.Context) error {
 		horizon = kept.Horizon
 	}
 	s.margin = s.marginFrom(published, horizon)
-	pins, margins := slices.DeleteFunc(kept.Pins, func(p retention.Pin) bool { return p.State == retention.Removed }), map[retention.Key]int64{}
-	for _, p := range pins {
-		margins[p.Key()] = s.marginFrom(published, p.From)
-	}
+	pins, margins := s.standingPins(kept, published)
 	changed := s.silent.update(published, horizon, now, func(at int64) int64 { return s.marginFrom(published, at) })
 	if s.pinned == nil || s.missed || changed || !slices.Equal(pins, s.pins) || !maps.Equal(margins, s.margins) {
 		s.pins, s.margins = pins, margins
 		clear(s.due)
-		if err := s.findPinned(); err != nil {
+		if err := s.findPinned(s.disk, client.TopicSummaries, client.TopicCopies); err != nil {
 			s.pinned = nil
 			return err
 		}
@@ -222,11 +204,16 @@ func inBoth(a, b []*api.Label) []*api.Label {
 // mark notes what the summaries that have arrived since the last turn need. That is an audit too:
 // a chunk that one of them names, and that this disk lacks, is fetched from a peer.
 func (s *sweeper) mark(horizon int64) error {
-	cursor, err := s.disk.PeerCursor(markCursor)
+	// The chunks of another cluster's pins are not audited: one that is missing here is not lost.
+	err := s.eachNewSummary(client.TopicCopies, copiesCursor, func(id api.ID, summary *format.Summary) error {
+		s.notePinned(id, summary)
+		_, to := summary.Extent()
+		return s.disk.Needed(client.IDs(summary.Chunks()), to)
+	})
 	if err != nil {
 		return err
 	}
-	cursor, err = s.eachSummary(cursor, func(id api.ID, summary *format.Summary) error {
+	return s.eachNewSummary(client.TopicSummaries, markCursor, func(id api.ID, summary *format.Summary) error {
 		s.notePinned(id, summary)
 		s.copied.note(summary)
 		_, to := summary.Extent()
@@ -236,93 +223,18 @@ func (s *sweeper) mark(horizon int64) error {
 		// A peer moved the horizon first. With no date these chunks would pass for new ones.
 		return s.disk.Needed(client.IDs(summary.Chunks()), to)
 	})
+}
+
+// eachNewSummary visits those of a topic that arrived after a cursor on the disk, and moves that.
+func (s *sweeper) eachNewSummary(topic, cursorName string, visit func(api.ID, *format.Summary) error) error {
+	cursor, err := s.disk.PeerCursor(cursorName)
 	if err != nil {
 		return err
 	}
-	return s.disk.SetPeerCursor(markCursor, cursor)
-}
-
-// eachSummary visits the summaries that arrived after a cursor, and returns the next cursor.
-func (s *sweeper) eachSummary(cursor *api.Cursor, visit func(api.ID, *format.Summary) error) (*api.Cursor, error) {
-	damaged := s.disk.Damaged()
-	for more := true; more; {
-		page, err := s.disk.Feed(&api.FeedRequest{After: cursor, Topic: client.TopicSummaries})
-		if err != nil {
-			return nil, err
-		}
-		for _, label := range page.Labels {
-			summary, err := format.ParseSummary(label.Summary) // one of a later version may need anything
-			if err == nil {
-				err = visit(api.ID(label.Id), summary)
-			}
-			if err != nil {
-				return nil, err
-			}
-		}
-		cursor, more = page.Next, page.More || page.Lost
+	if cursor, err = eachSummary(s.disk, topic, cursor, visit); err != nil {
+		return err
 	}
-	if s.disk.Damaged() != damaged {
-		return nil, errors.New("damage was found, and must be repaired first")
-	}
-	return cursor, nil
-}
-
-// findPinned lists the summaries that a pull of a pinned window may read, and their chunks. A host
-// whose agent was away tells of a time long after it, so every summary is looked at; but only when
-// the pins change, since mark sees to those that arrive later.
-func (s *sweeper) findPinned() error {
-	s.pinned, s.images, s.seen = map[api.ID]bool{}, map[checkpoint]bool{}, map[string]int64{}
-	s.heard = exchangeTimes{}
-	for s.missed = len(s.pins)+len(s.silent) > 0; s.missed; {
-		s.missed = false
-		if _, err := s.eachSummary(nil, func(id api.ID, summary *format.Summary) error {
-			s.notePinned(id, summary)
-			return nil
-		}); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (s *sweeper) notePinned(id api.ID, summary *format.Summary) {
-	if len(s.pins)+len(s.silent) == 0 {
-		return
-	}
-	s.heard.note(summary)
-	from, to := summary.Extent()
-	near, stated := s.isNearAPin(from, to), summary.Statement
-	// An inventory states a time when its platform answers, which may be any time later.
-	statesPinned := stated.Since < stated.Through && s.isNearAPin(stated.Since+1, stated.Through)
-	pinned, known := near || statesPinned || len(s.closing.Within(from, to)) > 0, len(s.images)
-	for _, r := range summary.Reports {
-		for _, run := range r.Runs {
-			if near {
-				s.images[checkpoint{r.ID, run.Segment}] = true
-			}
-		}
-		for _, image := range r.Images {
-			pinned = pinned || s.images[checkpoint{r.ID, image.Seq}]
-		}
-	}
-	s.missed = s.missed || len(s.images) > known && summary.Time <= s.seen[summary.Host]
-	s.seen[summary.Host] = max(s.seen[summary.Host], summary.Time)
-	for _, name := range s.silent.keeps(summary) {
-		s.pinned[name], s.pinned[id] = true, true // after a restart, only the summary says what to keep
-	}
-	if pinned {
-		for _, id := range append(client.IDs(summary.Chunks()), id) {
-			s.pinned[id] = true
-		}
-	}
-}
-
-// isNearAPin reports whether a pull of a pinned window may read of some of the time from through to.
-func (s *sweeper) isNearAPin(from, to int64) bool {
-	return slices.ContainsFunc(s.pins, func(p retention.Pin) bool {
-		margin := s.margins[p.Key()]
-		return to+margin >= p.From && from-margin <= p.To
-	})
+	return s.disk.SetPeerCursor(cursorName, cursor)
 }
 
 // isPlanOfAPin reports whether an item is part of the stored plan of an epoch that ends in pinned time. Without those, a pin opens slowly.
@@ -350,7 +262,7 @@ func (s *sweeper) examine(number uint64, expiry int64) (expired []*api.Label, er
 			return nil, err
 		}
 		// Only what was recorded can be overdue. A horizon, say, is dated long before it is stored.
-		if recorded := r.Label.Topic == "" || r.Label.Topic == client.TopicSummaries; recorded && until != forever {
+		if recorded := r.Label.Topic == "" || r.Label.Topic == client.TopicSummaries || r.Label.Topic == client.TopicCopies; recorded && until != forever {
 			if r.Asked {
 				spared = min(spared, until+s.grace())
 			} else {
@@ -392,7 +304,7 @@ func (s *sweeper) neededUntil(r disk.Resident, written int64) (int64, error) {
 			return forever, err
 		}
 		return written, err
-	case l.Topic == client.TopicSummaries:
+	case l.Topic == client.TopicSummaries || l.Topic == client.TopicCopies:
 		summary, err := format.ParseSummary(l.Summary)
 		if err != nil {
 			return 0, err

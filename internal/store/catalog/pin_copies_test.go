@@ -1,0 +1,150 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/must"
+	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/audit"
+	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/recorder/recordertest"
+	"reprise.dev/reprise/internal/store/retention"
+)
+
+// pinnedSite has two clusters and no archive. Minutes 4 to 5 of the first hour are pinned, and all of that hour is sealed.
+func pinnedSite(t *testing.T, configure func(*config.Config)) (*site, *Catalog) {
+	s := &site{T: t, recorders: recordertest.NewSmall(t, "us", "eu"), began: time.Now().UnixMicro() - 120*minute, live: map[string]seal.Manifest{}}
+	s.recorders.Judge, s.recorders.Config.CutEvery = Judge, 2*time.Second
+	configure(s.recorders.Config)
+	s.recorders.StartAll()
+	s.record("eu", "eu-host", 0, 60)
+	s.record("us", "us-host", 0, 60)
+	c := s.open()
+	must.Do(t, errors.Join(c.Pin(t.Context(), "incident", s.at(4), s.at(5)), c.SealPinned(t.Context(), s.at(0), s.at(59))))
+	return s, c
+}
+
+func (s *site) verifiedPin(c *Catalog) (Pin, error) {
+	pins := must.Get(c.Pins(s.Context()))
+	err := c.VerifyPins(s.Context(), pins)
+	return pins[0], err
+}
+
+func (s *site) awaitCopies(c *Catalog) {
+	s.Helper()
+	must.Eventually(s.T, "the copies", func() error {
+		if pin, err := s.verifiedPin(c); len(pin.Copied) != 2 || err != nil {
+			return fmt.Errorf("%+v, %v", pin, err)
+		}
+		return nil
+	})
+}
+
+func TestAPinOutlivesItsCluster(t *testing.T) {
+	recordertest.InVirtualTime(t, func(t *testing.T) {
+		s, c := pinnedSite(t, func(*config.Config) {})
+		s.awaitCopies(c)
+
+		s.recorders.Stop("eu-1")
+		s.expectPull(c, 4, 5, seal.Sealed)
+		s.expectPull(c, 40, 41, seal.Open) // that time is not copied, and is not lost either
+		s.recorders.Start("eu-1")
+
+		s.record("us", "us-host", 60, 70)
+		s.empty("eu")
+		s.record("eu", "eu-host", 60, 70)
+		s.expect(c, 4, 5, seal.Sealed)
+		s.expect(c, 10, 11, seal.Sealed) // what a pin keeps around itself
+		s.expect(c, 40, 41, seal.Lost)
+		if pin, err := s.verifiedPin(c); err != nil || !slices.Contains(pin.Copied, "eu") {
+			t.Errorf("the pin is %+v: %v", pin, err)
+		}
+	})
+}
+
+func TestAnEmptiedHolderGetsItsCopyAgain(t *testing.T) {
+	recordertest.InVirtualTime(t, func(t *testing.T) {
+		s, c := pinnedSite(t, func(*config.Config) {})
+		s.awaitCopies(c)
+		s.empty("us")
+		s.record("us", "us-host", 60, 70)
+		us := s.recorders.DialPrivileged().Cluster("us")
+		must.Eventually(t, "a new mark", func() error {
+			if mark, _, err := retention.ReadCopyMark(t.Context(), us, "eu"); len(mark.Pins) == 0 {
+				return fmt.Errorf("%+v, %v", mark, err)
+			}
+			return nil
+		})
+		if copies := must.Get(us.List(t.Context(), client.TopicCopies, s.at(0), s.at(20))); len(copies.Entries) != 20 {
+			t.Errorf("the mark vouches for %d summaries of 20", len(copies.Entries))
+		}
+	})
+}
+
+func TestACopyIsKeptJustAsLongAsItsPin(t *testing.T) {
+	recordertest.InVirtualTime(t, func(t *testing.T) {
+		s, c := pinnedSite(t, func(*config.Config) {})
+		fleet := s.recorders.DialPrivileged()
+		us, eu := fleet.Cluster("us"), fleet.Cluster("eu")
+		// A statement of the pinned time that came long after it, with a chunk that only eu has.
+		chunk := client.Item{ID: format.Sum([]byte("eu")), Body: []byte("eu")}
+		late := format.Summary{Host: "eu-host", Cluster: "eu", Incarnation: 1, Since: s.at(50), Time: s.at(50), Log: chunk.ID}
+		late.Statement.Since, late.Statement.Through = s.at(3), s.at(6)
+		must.Do(t, eu.Put(t.Context(), chunk, client.Note(client.TopicSummaries, late.Time, late.Encode())))
+		must.Eventually(t, "its copy", func() error { _, err := us.Item(t.Context(), format.Sum(late.Encode())); return err })
+		s.awaitCopies(c)
+
+		s.empty("eu")
+		s.record("eu", "eu-host", 60, 70)
+		s.recorders.StopAll()
+		s.recorders.Config.KeepFor, s.recorders.SweepEvery = 10*time.Minute, 10*time.Second
+		s.recorders.StartAll()
+		must.Eventually(t, "expiry", func() error {
+			if own := must.Get(us.List(t.Context(), client.TopicSummaries, s.at(30), s.at(40))); len(own.Entries) > 0 {
+				time.Sleep(time.Minute)
+				return errors.New("unpinned time is kept")
+			}
+			return nil
+		})
+		s.expectPull(c, 4, 5, seal.Sealed)
+		must.Get(us.Get(t.Context(), chunk.ID))
+
+		must.Do(t, c.Unpin(t.Context(), "incident"))
+		must.Eventually(t, "the copy to go", func() error {
+			_, err := us.Get(t.Context(), chunk.ID)
+			if copies := must.Get(us.List(t.Context(), client.TopicCopies, 0, s.at(60))); len(copies.Entries) > 0 || err == nil {
+				time.Sleep(time.Minute)
+				return fmt.Errorf("%d summaries are kept, and the chunk gives %v", len(copies.Entries), err)
+			}
+			return nil
+		})
+	})
+}
+
+func TestAnAuditLogOutlivesItsCluster(t *testing.T) {
+	recordertest.InVirtualTime(t, func(t *testing.T) {
+		s, c := pinnedSite(t, func(*config.Config) {})
+		must.Get(c.groups[1].Get(client.WithPurpose(t.Context(), "in eu"), siteChunk.ID))
+		time.Sleep(10 * time.Second)
+		s.empty("eu")
+		if log := must.Get(c.Audit(t.Context(), time.Hour)); !slices.ContainsFunc(log, func(e audit.Entry) bool { return e.Detail == "in eu" }) {
+			t.Errorf("the log is %+v", log)
+		}
+	})
+}
+
+func TestLocalPinsStayInTheirCluster(t *testing.T) {
+	recordertest.InVirtualTime(t, func(t *testing.T) {
+		s, c := pinnedSite(t, func(cfg *config.Config) { cfg.LocalPins = true })
+		time.Sleep(time.Minute)
+		if pin, err := s.verifiedPin(c); err != nil || len(pin.Copied) > 0 || len(must.Get(c.groups[0].List(t.Context(), client.TopicCopies, 0, s.at(60))).Entries) > 0 {
+			t.Errorf("the pin is %+v: %v", pin, err)
+		}
+	})
+}
