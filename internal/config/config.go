@@ -96,6 +96,8 @@ type Cluster struct {
 	Retiring []Recorder `yaml:"retiring,omitempty"`
 	// Etcd lists the client URLs of the operator's etcd. Without it, the recorders embed one.
 	Etcd []string `yaml:"etcd,omitempty"`
+	// Hosts are awaited whether or not they have an agent, and even by recorders that were restored. Each leaves only by `hosts remove`.
+	Hosts []string `yaml:"hosts,omitempty"`
 	// Groups are more recorders, over which the hosts are sharded. Those above also keep the roster.
 	Groups []Group `yaml:"groups,omitempty"`
 }
@@ -299,6 +301,11 @@ func (c *Config) check(p yamlfile.Place) {
 		for j, endpoint := range cl.Etcd {
 			if !isEtcdEndpoint(endpoint) {
 				p.At("clusters", i, "etcd", j).Errorf("%q is not a URL such as https://HOST:2379", endpoint)
+			}
+		}
+		for j, host := range cl.Hosts {
+			if err := CheckHost(host); err != nil {
+				p.At("clusters", i, "hosts", j).Errorf("%v", err)
 			}
 		}
 		for j, g := range cl.Groups {

@@ -12,6 +12,6 @@ Nothing false is said. No design can end the rest, which is [a limit of a seal](
 
 **Cause.** Every node that can be reached holds just what it would if the host had never joined, and the recorders had merely been off.
 
-**Tried.** No rule can tell those two runs apart. Keeping all time open after any outage of the recorders, until the bucket answers or an operator confirms, would break the promises that sealing resumes by itself and never waits for the bucket. Run `hosts add` for the newer hosts after a restore.
+**Tried.** No rule can tell those two runs apart. Keeping all time open after any outage of the recorders, until the bucket answers or an operator confirms, would break the promises that sealing resumes by itself and never waits for the bucket. A host that [the config lists](KB10-the-config-lists-no-hosts.md) is awaited all the same.
 
 **Test.** `TestAWindowClaimsOnlyTheHostsAndTimesThatWereAccountedFor` in `internal/store/catalog` shows that the window does not claim the newer host.

@@ -18,7 +18,7 @@ Nothing false is said. No design can end the rest, which is [a limit of a seal](
 |---|---|
 | A header on the calls of a service that awaits its agent | It has no key, so any client of a public endpoint could send that header and stop all sealing. A silent service would still be missed. |
 | Take the time back when the host enrols, as 0.5 did | The seal was false until then, and it is no longer final. |
-| Tell the fleet of the host beforehand | That is `hosts add`, which closes the gap for the hosts that it names. |
+| Tell the fleet of the host beforehand | That is `hosts add`, or [`hosts` in the config](KB10-the-config-lists-no-hosts.md), which closes the gap for the hosts that it names. |
 
 **One false statement was left.** A window in which the host enrolled named it, with no times, and so claimed it from the window's start. The time before is now under `unwatched`.
 

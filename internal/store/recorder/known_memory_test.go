@@ -38,3 +38,7 @@ func TestKnownIssueARebootedRecorderWaitsForADeadOne(t *testing.T) {
 		t.Error("it has no say in the roster, so no cut is published")
 	}
 }
+
+func TestKnownIssueAHostThatNothingListsIsNotAwaited(t *testing.T) {
+	recordertest.InVirtualTime(t, func(t *testing.T) { awaitNewerHost(t) })
+}

@@ -255,6 +255,7 @@ type rosterChange struct {
 // hosts that join together cost a few writes and not a thousand.
 func (r *recorder) keepRoster(ctx context.Context) {
 	store := &etcd.Store{Cluster: r.cluster.Name, Log: r.Log, Read: r.readRosters, Fleet: r.etcdOwner}
+	listed, _, _ := r.Config.Cluster(r.cluster.Main().Name) // it has this recorder
 	var first, last int64 // the cuts that this recorder has seen
 	for {
 		var group []*rosterChange
@@ -267,10 +268,11 @@ func (r *recorder) keepRoster(ctx context.Context) {
 			return
 		}
 		changed, err := r.changeRoster(ctx, store, func(ro roster.Roster) roster.Roster {
+			closed := ro.Through
 			for _, change := range group {
 				ro = change.apply(ro)
 			}
-			return ro
+			return ro.Expect(listed.Hosts, closed)
 		})
 		// Until its first cut, an emptied roster is lower than the one that the hosts last heard of.
 		if err == nil && changed.Through != 0 {

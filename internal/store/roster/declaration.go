@@ -37,6 +37,29 @@ func (r Roster) Declare(host string, addresses []netip.Prefix, now int64) Roster
 	return r
 }
 
+// Expect declares the hosts that a config lists, but for those whose declaration an operator has ended, and that have not come back.
+// They are awaited from closed on, which is Through as it was last stored: recorders that were down or restored may close hours at once.
+func (r Roster) Expect(hosts []string, closed int64) Roster {
+	through := r.Through
+	if through == 0 || len(hosts) == 0 {
+		return r
+	}
+	if closed == 0 { // this is the first cut
+		closed = through
+		for _, m := range r.Members {
+			closed = min(closed, m.Since-1)
+		}
+	}
+	r.Through = closed
+	for _, host := range hosts {
+		wasDeclared := slices.ContainsFunc(r.Declarations, func(d Declaration) bool { return d.Host == host })
+		if !wasDeclared || !r.IsDeclared(host) && r.Awaits(host) {
+			r = r.Declare(host, nil, 0)
+		}
+	}
+	return r.Close(through)
+}
+
 // Dismiss is an operator's removal of a host, which also ends its declaration. Repeating it changes nothing.
 func (r Roster) Dismiss(host string, now int64) Roster {
 	if _, known := r.Latest(host); known && !r.Awaits(host) {
