@@ -52,7 +52,7 @@ func (r *recorder) Put(ctx context.Context, request *api.PutRequest) (*api.PutRe
 		return &api.PutResponse{Disk: r.disk.ID()}, nil
 	}
 	put := r.disk.Put
-	if areCopies(request.Items) {
+	if len(r.fleet.Clusters) > 1 && areCopies(request.Items) {
 		put = func(items ...*api.Item) error { return r.putFromHost(otherClusters, items) }
 	}
 	if len(request.Items) == 1 && retention.Owns(request.Items[0].Label.Topic) {
