@@ -27,5 +27,4 @@
 - One expired story may mark a whole investigation as too late, so that later ones go unpinned.
 - The log's digest is 0 for every RPC message, so a scoped rerun takes any two for the same bytes.
 - With `fence_after` over 17 minutes, a pin may miss the end of a silence of a host in another group.
-- A chunk that has rotted unnoticed on every recorder does not stop a window from being replaced.
 - The demonstration's fix was `cured` in two runs of three. In the other the restarted old build did not race, and the cause is not known.

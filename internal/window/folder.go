@@ -56,14 +56,18 @@ func Original(dir string) (*Manifest, error) {
 	return w.Manifest, nil
 }
 
-// HasFetched reports whether the cache of the window in dir holds any segment.
-func HasFetched(dir string) bool {
+// Fetched returns the manifests, as Original does, of the extensions in the cache of the window in dir that hold any segment.
+func Fetched(dir string) (all []*Manifest) {
 	extensions, _ := os.ReadDir(filepath.Join(dir, cacheFolder)) // there may be no cache
-	return slices.ContainsFunc(extensions, func(e os.DirEntry) bool {
+	for _, e := range extensions {
 		extension := filepath.Join(dir, cacheFolder, e.Name())
 		m, _ := Original(extension) // one that cannot be read is of no use
-		return m != nil && (len(m.Processes) > 0 || HasFetched(extension))
-	})
+		if m != nil && len(m.Processes) > 0 {
+			all = append(all, m)
+		}
+		all = append(all, Fetched(extension)...)
+	}
+	return all
 }
 
 // Covers reports whether m is of the same recording as old, and has all of old's span.
@@ -72,11 +76,16 @@ func (m *Manifest) Covers(old *Manifest) bool {
 	shared := slices.ContainsFunc(old.Processes, func(p *Process) bool {
 		return p != nil && slices.ContainsFunc(m.Processes, func(q *Process) bool { return q.ID == p.ID })
 	})
-	lacksMore := slices.ContainsFunc(m.Absent, func(host string) bool { return !slices.Contains(old.Absent, host) }) || m.lacksMoreThan(old)
+	lacksMore := m.LacksSomeOf(old)
 	if m.InPart() { // which epochs that is depends on the span
 		return shared && !lacksMore && m.Held == old.Held && m.From == old.From && m.To == old.To
 	}
 	return shared && !lacksMore && m.From <= old.From && old.To <= m.To
+}
+
+// LacksSomeOf reports whether m lacks a host, or has a gap, where another window of some of its time does not.
+func (m *Manifest) LacksSomeOf(other *Manifest) bool {
+	return slices.ContainsFunc(m.Absent, func(host string) bool { return !slices.Contains(other.Absent, host) }) || m.lacksMoreThan(other)
 }
 
 // Expendable returns an error if dir holds a window that is not a rerun, even a damaged one.

@@ -12,4 +12,4 @@ State: fixed
 
 **Test.** `TestTimeWhoseChunksAreGoneIsListedAsLost` in `internal/store/catalog`, and `TestAnOpenedWindowThatHasFetchedExpiredTimeIsNotReplaced`.
 
-**Cost.** While a group has no quorum, a pull of other time needs another folder. A chunk that has rotted on every recorder, and that none has read since, is still taken for stored.
+**Cost.** While a group has no quorum, a pull of other time needs another folder. [TH4](TH4-repeated-history-destroys-the-only-copy.md) has since replaced the word of the recorders by a reading.

@@ -218,7 +218,7 @@ func testPullReplacesOnlyWhatCanBeHadAgain(t *testing.T) {
 		replaced bool
 	}{
 		{"a narrower one", 5.4, 5.6, 1, "", true},
-		{"one that the recorders still have", 10, 11, 1, "", true},
+		{"one whose chunks the recorders list, and lack", 10, 11, 1, "", false},
 		{"a rerun", -20, -19, 2, "a delay", true},
 		{"one that they no longer have", -20, -19, 1, "", false},
 		{"one that they have lost some of", 89, 92, 1, "", false},
@@ -238,6 +238,12 @@ func testPullReplacesOnlyWhatCanBeHadAgain(t *testing.T) {
 			t.Errorf("over %s: %v", c.name, err)
 		}
 	}
+	dir := t.TempDir()
+	writeManifest(t, dir, window.Manifest{Version: window.Version, From: p.at(10), To: p.at(11), Processes: []*window.Process{{Process: format.Process{ID: 1}}}})
+	must.Do(t, p.recorders.DialPrivileged().Cluster("us").Put(t.Context(), client.Item{ID: client.ID{1}, Body: []byte("piece")}, client.Item{ID: client.ID{2}, Body: []byte("binary")}))
+	must.Eventually(t, "leave to replace one that the recorders still have", func() error {
+		return p.mayReplace(t.Context(), dir, &window.Manifest{From: p.at(5.2), To: p.at(6.2)}, false)
+	})
 }
 
 func TestAWideningGoesAcrossAHoleAndListsIt(t *testing.T) {

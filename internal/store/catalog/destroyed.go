@@ -77,14 +77,9 @@ func listLosses(ctx context.Context, group *client.Cluster) (client.Listing, err
 
 // noteDestroyed takes the chunks that a group's recorders list as lost, and puts the sealed time that may need them in doubt.
 // One recorder may have asked its peers while a chunk moved between them, so a quorum must list it, or all that answered.
+// With an archive, they count only if it lacks them too, which it shows by a gap, or a recorder has found on a reader's report.
 func (c *Catalog) noteDestroyed(v *view, i int) {
-	c.noteListedBy(v, i, min(c.groups[i].Quorum(), v.losses[i].Answered))
-}
-
-// noteListedBy is noteDestroyed for the chunks that so many disks list. With an archive, those count only if it lacks them too,
-// which it shows by a gap, or a recorder has found on a reader's report.
-func (c *Catalog) noteListedBy(v *view, i, disks int) {
-	var latest int64
+	disks, latest := min(c.groups[i].Quorum(), v.losses[i].Answered), int64(0)
 	for _, chunk := range v.losses[i].Entries {
 		if len(chunk.Disks) < disks {
 			continue
@@ -127,20 +122,4 @@ func (c *Catalog) awaitOpened(ctx context.Context, r Request) (*view, *survey, e
 // lacksAChunk reports whether a span has a hole because a chunk was destroyed.
 func lacksAChunk(s seal.Span) bool {
 	return slices.ContainsFunc(s.Holes, func(h seal.Hole) bool { return strings.Contains(h.Cause, chunkDestroyed) })
-}
-
-// stillHas reports whether a quorum of every group can be asked, some time has not expired, and no recorder knows of a lost chunk that it needs.
-func (c *Catalog) stillHas(ctx context.Context, from, to int64) bool {
-	v, err := c.lookFor(ctx, between(from, to))
-	if err != nil || !c.knowsAllLosses(v) || len(v.deleted.Within(from, to)) > 0 {
-		return false
-	}
-	for i := range c.groups {
-		c.noteListedBy(v, i, 1)
-	}
-	if v.destroyedThrough < from {
-		return true
-	}
-	spans, err := c.evaluateSpans(ctx, v, from, to)
-	return err == nil && !slices.ContainsFunc(spans, lacksAChunk)
 }

@@ -221,3 +221,21 @@ func TestAListingThatFailsIsNotAnEmptyOne(t *testing.T) {
 		}
 	})
 }
+
+// The past's summaries name two chunks that no recorder has, and none has noticed.
+func TestAWindowIsReplacedOnlyOnceAllThatItHoldsIsReadAgain(t *testing.T) {
+	recordertest.InVirtualTime(t, func(t *testing.T) {
+		p, ledger := newPast(t), []*window.Process{{Process: format.Process{ID: 1}}}
+		other := []*window.Process{{Process: format.Process{ID: 2}}}
+		pulled, story := t.TempDir(), t.TempDir()
+		writeManifest(t, pulled, window.Manifest{Version: window.Version, From: p.at(5), To: p.at(6), Processes: ledger})
+		writeManifest(t, story, window.Manifest{Version: window.Version, From: p.at(5), To: p.at(6), Plan: []format.Hash{{7}}, Processes: other})
+		writeManifest(t, filepath.Join(story, "cache", "whole-1"), window.Manifest{Version: window.Version, From: p.at(5), To: p.at(6), Processes: ledger})
+		if err := p.mayReplace(t.Context(), pulled, &window.Manifest{From: p.at(10), To: p.at(11)}, false); !strings.Contains(fmt.Sprint(err), "the only copy") {
+			t.Errorf("replacing a pulled window by one of another time: %v", err)
+		}
+		if err := p.mayReplace(t.Context(), story, &window.Manifest{From: p.at(5), To: p.at(6), Processes: other}, true); !strings.Contains(fmt.Sprint(err), "the only copy") {
+			t.Errorf("repeating a history whose window has fetched the rest of its time: %v", err)
+		}
+	})
+}

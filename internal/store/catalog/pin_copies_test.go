@@ -74,6 +74,7 @@ func TestAnEmptiedHolderGetsItsCopyAgain(t *testing.T) {
 		s.awaitCopies(c)
 		s.empty("us")
 		s.record("us", "us-host", 60, 70)
+		must.Do(t, c.Pin(t.Context(), "incident", s.at(4), s.at(5))) // as its next sweep would
 		us := s.recorders.DialPrivileged().Cluster("us")
 		must.Eventually(t, "a new mark", func() error {
 			if mark, _, err := retention.ReadCopyMark(t.Context(), us, "eu"); len(mark.Pins) == 0 {

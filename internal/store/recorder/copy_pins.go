@@ -119,7 +119,7 @@ func (c *pinCopier) turn(ctx context.Context) error {
 	pins = slices.DeleteFunc(pins, func(p retention.Pin) bool { // the holder would not keep the copy
 		return !slices.ContainsFunc(theirs.Pins, func(t retention.Pin) bool { return t.Key() == p.Key() && t.State != retention.Removed })
 	})
-	if !c.hasTurn(last, pins) {
+	if len(pins) == 0 || !c.hasTurn(last, pins) {
 		c.forget()
 		return nil
 	}
