@@ -67,11 +67,28 @@ That is after the trouble has passed. An epoch that still awaits a running host 
 - **Two stored plans could not be joined after a hole,** since the later one's run-up had the hole and not its gap. A history across them was refused.
 - **A first version of the probes never ended,** since a sample around a host's last summary began just after it. It was not landed.
 
+## Through cut links
+
+In the third run a judgement of a minute often met a cut of one of its own links. It was thrown away, and the wait before the next try doubled: 30, 60, 120 and 240 s, which would also explain the seven minutes for which calm time once stayed `open`.
+Nor did a planner begin unless every group answered within the same 4 s. And `open` used no stored plan if a link was cut as it looked, so it had all twenty minutes judged afresh.
+
+| Option | Verdict |
+|---|---|
+| Keep the parsed summaries for the next try | Not built. Probes, origins and the storing of the plan fail too, and some of those failures only change the verdict. |
+| Plan without the group that is away | Such a head would be outdated when the link heals. |
+| **Repeat each listing and each write until its group answers** (`client.WithPatience`) | Chosen. Manifests and summaries only grow, so parts that were read at different times still make a true view. |
+
+A planner's calls wait for up to 90 s. Those of `open` and of its tasks wait a second for each 5,000 summaries that they would otherwise read, and 30 s at most, so a small fleet never waits. A failed try no longer counts.
+A recorder now takes its own epochs before those for which it stands by, stands by for twice as long as its last judgement took, and looks for outdated plans four times an epoch.
+
+In `TestEpochsArePlannedWhileLinksKeepBeingCut` one of five groups is cut off at every moment, for 15 s at a time, and a listing takes 2 s. Before, no epoch of four had a plan after five minutes. Now three have after 90 s, and the last after 315 s.
+That is in virtual time, with 50 idle hosts. **It has not been run at full size.**
+
 ## What is left
 
 - **The aim of 1 GB is missed.** The five epochs in and after the trouble took 1.0 to 2.2 GB, and 57 to 98 core-seconds. A parsed summary is 9 kB, and the verdict needs all of them at once.
 - **Overlapping backlogs chain.** The horizon is one for all hosts, so a backlog dated before it takes the whole fleet back, where another begins. One minute after the trouble needed 173,000 summaries. A horizon for each host would end that.
-- **Broken time gets no head for 10 minutes** if a running host may yet upload for it, and for 15 if one may yet name its sender. Meanwhile `open` has a worker judge that epoch, and list the fleet's later summaries. A manifest that dated each cluster's last upload would let a head stand.
+- **Time whose sender a running host may yet name gets no head,** for up to 15 minutes. Nor does any time while a silent host has yet to be fenced. Meanwhile `open` has a worker judge it. Time that awaits only uploads [has its head](bugs/SH4-time-without-a-plan.md).
   The recorder logs why an epoch has no plan.
 
 ## Tests

@@ -166,7 +166,7 @@ func (c *Catalog) look(ctx context.Context) (*view, error) {
 	var mains sync.WaitGroup
 	mains.Add(n)
 	c.eachGroup(func(i int, cluster *client.Cluster) {
-		timeout := cmp.Or(c.lookTimeout, reachTimeout)
+		timeout := cmp.Or(c.lookTimeout, reachTimeout) + client.Patience(ctx)
 		reach, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		// Without its seals, time that was sealed would be called open. Without the rest, time that is gone would be called sealed.

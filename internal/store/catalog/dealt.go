@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"reprise.dev/reprise/internal/seal"
+	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/task"
 	"reprise.dev/reprise/internal/threshold"
 	"reprise.dev/reprise/internal/window"
@@ -44,6 +45,16 @@ func (c *Catalog) sampleLength(v *view) int64 {
 
 // isCostly reports whether judging some time here would read more than a few summaries.
 func (c *Catalog) isCostly(v *view, times seal.Stretches) bool {
+	return c.summariesToJudge(v, times) > cmp.Or(c.few, threshold.Of.FewSummaries)
+}
+
+// patienceToJudge returns how long a link that is cut is worth waiting for, if some time would otherwise be judged afresh.
+func (c *Catalog) patienceToJudge(v *view, times seal.Stretches) time.Duration {
+	const summariesPerSecond, most = 5000, 30 * time.Second
+	return min(time.Duration(c.summariesToJudge(v, times)/summariesPerSecond)*time.Second, most)
+}
+
+func (c *Catalog) summariesToJudge(v *view, times seal.Stretches) int64 {
 	var read []seal.Stretch
 	for _, s := range times {
 		read = append(read, seal.Stretch{From: max(v.began, s.From-c.settings.CheckpointEvery.Microseconds()), To: min(v.now, s.To+slack.Microseconds())})
@@ -52,7 +63,7 @@ func (c *Catalog) isCostly(v *view, times seal.Stretches) bool {
 	for _, s := range (seal.Stretches{}).With(read...) {
 		length += s.To - s.From
 	}
-	return c.summariesIn(v, length) > cmp.Or(c.few, threshold.Of.FewSummaries)
+	return c.summariesIn(v, length)
 }
 
 // workersFor returns the dealer whose workers should judge some time, or nil if this process should.
@@ -95,6 +106,7 @@ type pageRequest struct {
 	Partial      bool
 	AcceptAbsent []string
 	Wait         time.Duration
+	Patience     time.Duration // as for client.WithPatience
 }
 
 // findings are a task's answer. Gob cannot encode all their parts, so they cross as compressed JSON.
@@ -113,7 +125,7 @@ func defineJudging(name string, judge func(*Catalog, context.Context, pageReques
 			return nil, errors.Join(err, fmt.Errorf("%w: it has no catalog", task.ErrUnfit))
 		}
 		var polls uint64
-		found, err := judge(c, ctx, r, func() { polls++; env.Progress(polls, polls+1) })
+		found, err := judge(c, client.WithPatience(ctx, r.Patience), r, func() { polls++; env.Progress(polls, polls+1) })
 		if err != nil {
 			return nil, err
 		}

@@ -183,7 +183,7 @@ func (v *view) silentBefore(horizon, runUp int64) (hosts []hostid.ID) {
 
 // lastSummaries returns the last that is stored of each of some hosts, as far as they can be read.
 func (c *Catalog) lastSummaries(ctx context.Context, v *view, hosts []hostid.ID) []*format.Summary {
-	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+	ctx, cancel := context.WithTimeout(ctx, reachTimeout+client.Patience(ctx))
 	defer cancel()
 	last := make([][]*format.Summary, len(c.groups))
 	c.eachGroup(func(i int, cluster *client.Cluster) {

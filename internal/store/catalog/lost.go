@@ -79,7 +79,7 @@ func (v *view) reconsider(verdict *seal.Verdict, s seal.Span) seal.Span {
 	if lacksAChunk(s) {
 		return seal.Span{From: s.From, To: s.To, State: seal.Lost, Holes: s.Holes}
 	}
-	allRead := !slices.Contains(v.unsure, true) && !slices.ContainsFunc(v.failures, func(err error) bool { return err != nil })
+	allRead := !slices.Contains(v.unsure, true) && !v.hasFailure()
 	report := seal.Span{From: s.From, To: s.To}
 	var blamed, suspected []seal.Hole
 	for i, m := range v.manifests {

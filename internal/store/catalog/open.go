@@ -39,6 +39,9 @@ func (c *Catalog) overviewOf(ctx context.Context, r Request) (*window.Manifest, 
 			break
 		}
 		from, to := r.Span(v.now)
+		if v, err = c.lookPastCuts(ctx, v, seal.Stretch{From: from, To: to}); err != nil {
+			break
+		}
 		r.Span, r.Wait = between(from, to), max(time.Until(deadline), 0)
 		m, err := c.joinPages(ctx, v, r, seal.Stretch{From: v.start(from, to), To: to})
 		if m != nil {
@@ -62,6 +65,17 @@ func (c *Catalog) overviewOf(ctx context.Context, r Request) (*window.Manifest, 
 	return m, err
 }
 
+// lookPastCuts returns v, or a later view if some group did not answer. No stored plan stands without them all, and to judge
+// a long span of a large fleet takes longer than most cuts last.
+func (c *Catalog) lookPastCuts(ctx context.Context, v *view, span seal.Stretch) (*view, error) {
+	patience := c.patienceToJudge(v, seal.Stretches{span})
+	isGone := func(m seal.Manifest) bool { return seal.Sight(v.manifests, m.Cluster).IsFenced() }
+	if patience == 0 || !v.hasFailure() || !c.storesPlans() || slices.ContainsFunc(v.manifests, isGone) {
+		return v, nil
+	}
+	return c.look(client.WithPatience(ctx, patience))
+}
+
 // joinPages opens or refuses a span, by its stored plans and by judging the rest. It returns nil and no error if the request
 // waits for some time whose stored plan it does not accept.
 func (c *Catalog) joinPages(ctx context.Context, v *view, r Request, span seal.Stretch) (*window.Manifest, error) {
@@ -69,8 +83,9 @@ func (c *Catalog) joinPages(ctx context.Context, v *view, r Request, span seal.S
 		return nil, errJudgeWhole
 	}
 	var heads []*head
+	patient := client.WithPatience(ctx, c.patienceToJudge(v, seal.Stretches{span}))
 	if len(r.Only) == 0 {
-		heads, _ = c.standingHeads(ctx, v, span) // without them, the summaries are read
+		heads, _ = c.standingHeads(patient, v, span) // without them, the summaries are read
 	}
 	var blocks seal.Blocks
 	for _, h := range heads {
@@ -89,7 +104,7 @@ func (c *Catalog) joinPages(ctx context.Context, v *view, r Request, span seal.S
 		r.Wait = 0
 	}
 
-	stored := overviewsOf(ctx, c.groups[0], heads)
+	stored := overviewsOf(patient, c.groups[0], heads)
 	var covered seal.Stretches
 	for _, o := range stored {
 		covered = covered.With(o.Stretch)
@@ -117,6 +132,9 @@ func (c *Catalog) joinPages(ctx context.Context, v *view, r Request, span seal.S
 // overviewsOfRest judges the time of a span that has no stored plan. IsPart says that some other time has one.
 func (c *Catalog) overviewsOfRest(ctx context.Context, v *view, r Request, rest seal.Stretches, isPart bool) (findings, error) {
 	page := pageRequest{Times: rest, Only: r.Only, Partial: r.Partial, AcceptAbsent: r.AcceptAbsent, Wait: r.Wait}
+	if !v.hasFailure() && len(rest) > 0 {
+		page.Patience = c.patienceToJudge(v, rest[len(rest)-1:])
+	}
 	if d := c.workersFor(ctx, v, rest); d != nil {
 		pages := []seal.Stretches{rest} // what a selection needs of other processes depends on the whole span
 		if len(r.Only) == 0 {

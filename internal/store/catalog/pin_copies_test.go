@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/recorder/recordertest"
 	"reprise.dev/reprise/internal/store/retention"
+	"reprise.dev/reprise/internal/store/roster"
 )
 
 // pinnedSite has two clusters and no archive. Minutes 4 to 5 of the first hour are pinned, and all of that hour is sealed.
@@ -148,4 +150,29 @@ func TestLocalPinsStayInTheirCluster(t *testing.T) {
 			t.Errorf("the pin is %+v: %v", pin, err)
 		}
 	})
+}
+
+// BenchmarkCopyingAPin has three real recorders in each of two clusters, and pins a GiB in chunks of 256 KiB.
+func BenchmarkCopyingAPin(b *testing.B) {
+	const chunks, size = 4096, 256 << 10
+	f := recordertest.Start(b, "us", "eu")
+	eu, began := f.DialPrivileged().Cluster("eu"), time.Now().UnixMicro()-60*minute
+	for i := range int64(chunks) {
+		body := make([]byte, size)
+		rand.Read(body)
+		s := format.Summary{Host: "h", Cluster: "eu", Since: began + i, Time: began + i + 1, Log: format.Sum(body)}
+		must.Eventually(b, "storing", func() error {
+			return eu.Put(b.Context(), client.Item{ID: s.Log, Body: body}, client.Note(client.TopicSummaries, s.Time, s.Encode()))
+		})
+	}
+	m := seal.Manifest{Cluster: "eu", Roster: roster.Roster{}.Join("h", began-1).Close(began + minute), Stored: map[string]int64{"h": began + chunks}}
+	must.Do(b, f.Dial(config.RoleRecorder).Cluster("eu").Put(b.Context(), client.Note(client.TopicManifests, m.Roster.Through, m.Encode())))
+	c := must.Get(Open(f.Config))
+	defer c.Close()
+	b.SetBytes(chunks * size)
+	b.ResetTimer()
+	must.Do(b, c.Pin(b.Context(), "incident", began, began+chunks))
+	for mark := (retention.CopyMark{}); len(mark.Pins) == 0; time.Sleep(50 * time.Millisecond) {
+		mark, _, _ = retention.ReadCopyMark(b.Context(), c.groups[0], "eu")
+	}
 }

@@ -27,6 +27,10 @@ const (
 	plannedEpochs = 60
 	// looksPerEpoch is how often a recorder looks, while its own epoch waits for some host's summaries.
 	looksPerEpoch = 12
+	// idleLooksPerEpoch is how often it looks otherwise. A host's removal or return outdates plans at any time.
+	idleLooksPerEpoch = 4
+	// plannersPatience is how long each call of a judgement waits for a link that is cut.
+	plannersPatience = 90 * time.Second
 )
 
 // A Planner is one recorder's part in storing each epoch's plan.
@@ -38,6 +42,7 @@ type Planner struct {
 	Log      *slog.Logger
 
 	place, recorders int           // its own, among so many that plan
+	took             time.Duration // by its last judgement; the others' take about as long
 	tries            map[int64]try // by the last instant of an epoch that has no plan
 }
 
@@ -74,12 +79,12 @@ func (p *Planner) Run(ctx context.Context) {
 	own := planners[p.place].group
 	for rest, failing := settings.CheckpointEvery/looksPerEpoch, false; client.Sleep(ctx, rest); {
 		began := time.Now()
-		rest, err = p.turn(ctx, c, own)
+		rest, err = p.turn(client.WithPatience(ctx, plannersPatience), c, own)
 		c.parsed, c.elsewhere, c.listed = nil, nil, seal.Stretch{} // the next turn would use little of it
 		if err != nil && !failing && ctx.Err() == nil {
 			p.Log.Warn("cannot store an epoch's plan, so opening that time will be slower; still trying", "error", err)
 		}
-		failing, rest = err != nil, max(rest, time.Since(began))
+		failing, rest = err != nil, max(rest, min(time.Since(began), settings.CheckpointEvery/2))
 	}
 }
 
@@ -89,7 +94,7 @@ func (p *Planner) rank(epoch int64) (int64, bool) {
 	return int64(rank), rank >= 0
 }
 
-// turn plans the latest epoch that is settled, has no plan that stands, and is due, if there is one. It returns how long to rest.
+// turn plans one epoch that is settled, has no plan that stands, and is due, if there is one. It returns how long to rest.
 func (p *Planner) turn(ctx context.Context, c *Catalog, own *client.Cluster) (rest time.Duration, _ error) {
 	epoch := c.settings.CheckpointEvery
 	v, err := c.look(ctx)
@@ -115,7 +120,12 @@ func (p *Planner) turn(ctx context.Context, c *Catalog, own *client.Cluster) (re
 	}
 	maps.DeleteFunc(p.tries, func(to int64, _ try) bool { return to < recent.From || planned[to] })
 
-	wake := v.now + length
+	wake := v.now + length/idleLooksPerEpoch
+	var due seal.Stretch // its own come first, and then the latest
+	dueRank := int64(judgesPerEpoch)
+	firstTry := func(rank int64) try {
+		return try{next: rank * max(length, 2*p.took.Microseconds()), wait: (1 + 2*rank) * length / 2}
+	}
 	for _, span := range slices.Backward(c.Epochs(recent.From, recent.To)) {
 		rank, concerns := p.rank(span.To / length)
 		span.From = v.start(span.From, span.To)
@@ -128,19 +138,24 @@ func (p *Planner) turn(ctx context.Context, c *Catalog, own *client.Cluster) (re
 			}
 			continue
 		}
-		first := try{next: rank * length, wait: (1 + 2*rank) * length / 2}
 		next, known := p.tries[span.To]
-		if !known {
+		if first := firstTry(rank); !known {
 			next = try{v.now + first.next, first.wait}
 		}
-		if next.next <= v.now {
-			p.tries[span.To] = next.after(v.now, first, span.To+c.runUp(v, span.From))
-			plan := func(ctx context.Context) error { return p.plan(ctx, c, v, own, span) }
-			return 0, c.budget.spend(ctx, v, plan) // there may be more to fill in
+		if next.next <= v.now && rank < dueRank {
+			due, dueRank = span, rank
 		}
 		p.tries[span.To], wake = next, min(wake, next.next)
 	}
-	return max(time.Duration(wake-v.now)*time.Microsecond, c.settings.CutEvery), nil
+	if dueRank == judgesPerEpoch {
+		return max(time.Duration(wake-v.now)*time.Microsecond, c.settings.CutEvery), nil
+	}
+	began := time.Now()
+	err = c.budget.spend(ctx, v, func(ctx context.Context) error { return p.plan(ctx, c, v, own, due) })
+	if p.took = time.Since(began); !v.hasFailure() { // a cut link says nothing of the epoch, and no try is made while it lasts
+		p.tries[due.To] = p.tries[due.To].after(v.now, firstTry(dueRank), due.To+c.runUp(v, due.From))
+	}
+	return 0, err // there may be more to fill in
 }
 
 // plan stores the seals of an epoch, and its plan unless a host that is running may yet change that by more than an upload.

@@ -108,7 +108,7 @@ func (v *view) addSeals(found seal.Stretches) {
 // putSeals stores all that a recorder knows to be sealed, in every group that can be read.
 func (c *Catalog) putSeals(ctx context.Context, v *view) error {
 	turn := v.now + time.Since(v.taken).Microseconds() // readers take only the latest few
-	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+	ctx, cancel := context.WithTimeout(ctx, reachTimeout+client.Patience(ctx))
 	defer cancel()
 	failures := make([]error, len(c.fleet.Clusters))
 	c.eachGroup(func(i int, group *client.Cluster) {

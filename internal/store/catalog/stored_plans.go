@@ -59,8 +59,12 @@ type head struct {
 // isPlain reports whether a view gives no reason to judge some time afresh: every group answered, and none has deleted or lost any of it.
 // Time that is only doubted is plain, since a head is used only if every group has it.
 func (v *view) isPlain(span seal.Stretch) bool {
-	failed := slices.ContainsFunc(v.failures, func(err error) bool { return err != nil })
-	return !failed && v.destroyedThrough < span.From && len(v.archiveWaits()) == 0 && v.checkKept(span.From, span.To) == nil
+	return !v.hasFailure() && v.destroyedThrough < span.From && len(v.archiveWaits()) == 0 && v.checkKept(span.From, span.To) == nil
+}
+
+// hasFailure reports whether some group could not be read.
+func (v *view) hasFailure() bool {
+	return slices.ContainsFunc(v.failures, func(err error) bool { return err != nil })
 }
 
 // stands reports whether a head says what judging its time again would.
@@ -71,7 +75,7 @@ func (v *view) stands(h *head) bool {
 // heads returns the heads that are listed from one time through another. It leaves out any that some group lacks, since a group
 // that has lost a head may have lost its summaries.
 func (c *Catalog) heads(ctx context.Context, from, to int64) (heads []*head, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*reachTimeout)
+	ctx, cancel := context.WithTimeout(ctx, 2*reachTimeout+client.Patience(ctx))
 	defer cancel()
 	lists, failures := make([][]client.Entry, len(c.listedGroups())), make([]error, len(c.listedGroups()))
 	c.eachListedGroup(func(i int, group *client.Cluster) {

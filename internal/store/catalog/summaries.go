@@ -203,7 +203,7 @@ func lastSummary(ctx context.Context, cluster *client.Cluster, atOrBefore int64)
 // watchSilence gives up on a cluster that has fallen silent, sooner than calls do by themselves. They
 // have long timeouts because they may be large; so a small one is made beside them.
 func watchSilence(ctx context.Context, cluster *client.Cluster, done *atomic.Int64, giveUp context.CancelCauseFunc) {
-	for client.Sleep(ctx, time.Second) {
+	for client.Patience(ctx) == 0 && client.Sleep(ctx, time.Second) {
 		before := done.Load()
 		reach, cancel := context.WithTimeout(ctx, reachTimeout)
 		_, _ = cluster.Now(reach) // even a refusal is not silence

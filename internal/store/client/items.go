@@ -99,7 +99,10 @@ func (c *Cluster) Put(ctx context.Context, items ...Item) error {
 
 // PutWrapped is Put for items that Wrap has made ready.
 func (c *Cluster) PutWrapped(ctx context.Context, items ...*api.Item) error {
-	request := &api.PutRequest{Items: items}
+	return patiently(ctx, func() (bool, error) { return true, c.put(ctx, &api.PutRequest{Items: items}) })
+}
+
+func (c *Cluster) put(ctx context.Context, request *api.PutRequest) error {
 	weight := int64(max(callWeight, proto.Size(request)))
 	replies := ask(ctx, c, func(ctx context.Context, r *Recorder) (*api.PutResponse, error) {
 		defer r.inFlight.Add(-weight)

@@ -65,7 +65,15 @@ type query struct {
 	from, to    int64
 }
 
-func (c *Cluster) skim(ctx context.Context, q query, turn int, known func(ID) bool) (_ []Entry, complete bool, _ error) {
+func (c *Cluster) skim(ctx context.Context, q query, turn int, known func(ID) bool) (entries []Entry, complete bool, err error) {
+	err = patiently(ctx, func() (bool, error) {
+		entries, complete, err = c.skimOnce(ctx, q, turn, known)
+		return complete, err
+	})
+	return entries, complete, err
+}
+
+func (c *Cluster) skimOnce(ctx context.Context, q query, turn int, known func(ID) bool) (_ []Entry, complete bool, _ error) {
 	whole := func(ctx context.Context, r *Recorder) (*api.ListResponse, error) {
 		return r.listAll(ctx, q, false)
 	}
@@ -150,7 +158,11 @@ func (r *Recorder) listAll(ctx context.Context, q query, brief bool) (*api.ListR
 }
 
 func (c *Cluster) merge(ctx context.Context, list func(context.Context, *Recorder) (*api.ListResponse, error)) (Listing, error) {
-	answers, err := gather(ctx, c, list)
+	var answers []reply[*api.ListResponse]
+	err := patiently(ctx, func() (_ bool, err error) {
+		answers, err = gather(ctx, c, list)
+		return len(answers) >= c.Quorum(), err
+	})
 	if err != nil {
 		return Listing{}, err
 	}

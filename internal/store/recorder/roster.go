@@ -256,7 +256,7 @@ type rosterChange struct {
 func (r *recorder) keepRoster(ctx context.Context) {
 	store := &etcd.Store{Cluster: r.cluster.Name, Log: r.Log, Read: r.readRosters, Fleet: r.etcdOwner}
 	listed, _, _ := r.Config.Cluster(r.cluster.Main().Name) // it has this recorder
-	var first, last int64 // the cuts that this recorder has seen
+	var first, last int64                                   // the cuts that this recorder has seen
 	for {
 		var group []*rosterChange
 		select {
