@@ -36,7 +36,8 @@ No document promised that data stays in its region: any recorder already reads e
 
 ## What it costs
 
-MEASURED
+`BenchmarkCopyingAPin` has six real recorders in one process, on loopback and a file system in memory, at a load of 140. A GiB was marked as copied 8.2 s after its pin, of which up to 2 s is the wait for a turn: 130 MB/s for one group. That is one run, and no long link was tried; four calls of 2 MiB bound it at 80 MB/s for a round trip of 100 ms.
+On real programs, `pin add` of four seconds that had just ended took 12 s, most of it waiting for the 10 s that follow a window. With all of one cluster's recorders destroyed, that window was pulled in 3.5 s, and replayed exactly.
 
 A pin keeps 17 minutes on each side, and all of that is copied, since the logs that close a cut can lie anywhere in it. At the full size's 11.5 GB a minute, a pin of 20 minutes sends 620 GB, and an alert's about 450 GB (estimated, not run).
 The copies count as one host on their holder, so they are refused before they could fill it.
