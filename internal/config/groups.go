@@ -36,7 +36,7 @@ func (c *Config) ClustersFor(cluster, host string) (clusters []Cluster) {
 			cl = Cluster{Name: cl.Name}
 		}
 		all := cl.AllGroups()
-		cl.Groups = nil
+		cl.Groups, cl.Hosts = nil, nil
 		for _, g := range all[1:] {
 			if !slices.ContainsFunc(all, func(other Group) bool { return !other.Draining && CompareGroups(host, other.Name, g.Name) < 0 }) {
 				cl.Groups = append(cl.Groups, g)

@@ -1,6 +1,6 @@
-{{- /* An upgrade with any --set forgets the earlier values. Going back to these defaults would delete data, or lift revocations. */}}
+{{- /* An upgrade with any --set forgets the earlier values. Going back to these defaults would delete data, copy it to another region, or lift revocations. */}}
 {{- $running := dig "data" "config.yaml" "" (lookup "v1" "ConfigMap" .Release.Namespace "reprise") | fromYaml }}
-{{- range list "keep_for" "archive" "revoked" }}
+{{- range list "keep_for" "archive" "revoked" "local_pins" }}
 {{- if and (get $running .) (not (hasKey $.Values.config .)) }}
 {{- fail (printf "the running config sets %s, and these values leave it out; give config.%s, or use --reset-then-reuse-values" . .) }}
 {{- end }}
