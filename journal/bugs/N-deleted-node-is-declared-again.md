@@ -8,5 +8,5 @@ State: fixed
 Meanwhile the node was deleted and removed. The old list had it as ready, and the new roster lacked it, so it was declared. Its entry in the ledger would have had it removed again.
 But that is written afterwards, and is lost if the controller stops just then, or if a removal that was held up too deletes it. The chart was being upgraded at that time.
 **Fix.** A node is read again, after the roster, before it is declared. A removal follows a deletion, so a node that still exists then was not removed for that.
-**Left.** A node that was never on the roster, and is deleted during the very call that declares it, can lose its entry in the same ways. `status` then names it, and the command that removes it.
-**Test.** `TestANodeThatHasEndedIsNotDeclaredFromAnOlderList`.
+**The rest (KB81).** A node that was deleted during the very call that first declared it could lose its entry in the same ways. The entry is now written before that call as well as after it, and whoever deletes one reads the roster again. It takes both faults at once to lose it now, and `status` then names the node and the command that removes it.
+**Test.** `TestANodeThatHasEndedIsNotDeclaredFromAnOlderList`, and `TestANodeThatIsDeletedWhileItIsDeclaredIsNotAwaited`.

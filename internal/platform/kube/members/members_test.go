@@ -199,3 +199,50 @@ func TestOfManyOutsideServicesOnlyThoseThatAreCalledAreNamed(t *testing.T) {
 		}
 	}
 }
+
+// An interrupted roster does something once, after its next reading or declaration.
+type interruptedRoster struct {
+	*memoryRoster
+	afterReading, afterDeclaring func()
+}
+
+func once(do *func()) {
+	if first := *do; first != nil {
+		*do = nil
+		first()
+	}
+}
+
+func (r *interruptedRoster) AwaitRoster(ctx context.Context) (roster.Roster, error) {
+	defer once(&r.afterReading)
+	return r.memoryRoster.AwaitRoster(ctx)
+}
+
+func (r *interruptedRoster) Declare(ctx context.Context, host string, _ ...string) (roster.Roster, error) {
+	defer once(&r.afterDeclaring)
+	return r.memoryRoster.Declare(ctx, host)
+}
+
+func TestANodeThatIsDeletedWhileItIsDeclaredIsNotAwaited(t *testing.T) {
+	const node = `{"metadata": {"name": "lost", "uid": "1"}, "status": {"conditions": [{"type": "Ready", "status": "True"}]}}`
+	t.Run("its controller stops", func(t *testing.T) {
+		k, m := newKeeper(t)
+		create[api.Node](t, k, nodesPath, node)
+		ctx, stop := context.WithCancel(t.Context())
+		k.Roster = &interruptedRoster{memoryRoster: m, afterDeclaring: stop}
+		_, _ = k.declareNode(ctx, "lost") // it fails
+		must.Do(t, k.API.Delete(t.Context(), nodesPath+"/lost"))
+		if must.Do(t, k.endNodes(t.Context(), nil)); m.roster.Awaits("lost") {
+			t.Error("it is still awaited")
+		}
+	})
+	t.Run("another controller ends it", func(t *testing.T) {
+		k, m := newKeeper(t)
+		must.Do(t, k.note(t.Context(), api.Map{"lost": "1"}))
+		k.Roster = &interruptedRoster{memoryRoster: m, afterReading: func() { must.Get(m.Declare(t.Context(), "lost")) }}
+		must.Do(t, k.endNodes(t.Context(), nil))
+		if must.Do(t, k.endNodes(t.Context(), nil)); m.roster.Awaits("lost") {
+			t.Error("it is still awaited")
+		}
+	})
+}

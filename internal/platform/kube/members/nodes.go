@@ -44,6 +44,10 @@ func (k *Keeper) declareNode(ctx context.Context, name string) (roster.Roster, e
 		return roster.Roster{}, nil
 	}
 	k.Log.Info("declaring a node that has a labelled pod and no agent", "node", name)
+	// The first entry outlasts this controller. The second replaces one that endNode has deleted meanwhile.
+	if err := k.note(ctx, api.Map{name: n.UID}); err != nil {
+		return roster.Roster{}, err
+	}
 	r, err := k.Roster.Declare(ctx, name)
 	return r, errors.Join(err, k.note(ctx, api.Map{name: n.UID}))
 }
@@ -109,5 +113,12 @@ func (k *Keeper) endNode(ctx context.Context, name string, uid api.UID) error {
 		}
 		k.Log.Info("a deleted node has ended", "node", name)
 	}
-	return k.note(ctx, api.Map{name: nil})
+	if err := k.note(ctx, api.Map{name: nil}); err != nil || successor.UID != "" {
+		return err
+	}
+	// Another controller may have declared it since the roster was read, and this may have deleted its entry.
+	if r, err = k.Roster.AwaitRoster(ctx); err != nil || r.Awaits(name) {
+		return errors.Join(err, k.note(ctx, api.Map{name: uid}))
+	}
+	return nil
 }
