@@ -318,6 +318,9 @@ func (d *Disk) Room() int64 { return max(0, d.freeBeyond(reserve)) }
 
 // hasRoom fails if less than so many bytes are free.
 func (d *Disk) hasRoom(bytes uint64) error {
+	if d.readOnly {
+		return ErrReadOnly
+	}
 	if d.freeBeyond(bytes) < 0 {
 		return ErrFull
 	}

@@ -17,6 +17,17 @@ import (
 // ErrHasRoom is the Err of a disk that was opened read-only, and should now be opened again.
 var ErrHasRoom = errors.New("the disk has room again")
 
+// ErrReadOnly is the ErrFull of such a disk.
+var ErrReadOnly error = readOnlyError{}
+
+type readOnlyError struct{}
+
+func (readOnlyError) Error() string {
+	return "the disk was full when the recorder started, so it can neither store nor delete; enlarge it, or remove other files from it"
+}
+
+func (readOnlyError) Is(target error) bool { return target == ErrFull }
+
 // awaitReopening puts a read-only disk out of service once it has room to spare, unless it is closed first.
 func (d *Disk) awaitReopening() {
 	for !d.closing.Load() {

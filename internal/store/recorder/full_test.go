@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"reprise.dev/reprise/internal/config"
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/audit"
@@ -97,6 +99,26 @@ func testPullsAreServedWhenTheReserveForTheirEntriesIsNearlyUsed(t *testing.T) {
 	if !bytes.Contains(must.Get(os.ReadFile(path)), []byte("pulls for the next")) {
 		t.Error("those pulls have no entry")
 	}
+}
+
+// It can delete nothing, so a lower keep_for would free nothing.
+func TestARecorderThatStartsOnAFullDiskAsksOnlyForRoom(t *testing.T) {
+	recordertest.InVirtualTime(t, func(t *testing.T) {
+		f, full := recordertest.NewSmall(t, "us"), new(atomic.Bool)
+		f.FS = map[string]vfs.FS{"us-1": brimmingFS{vfs.Default, full}}
+		f.StartAll()
+		f.StopAll()
+		full.Store(true)
+		f.Start("us-1")
+		must.Eventually(t, "the advice", func() error {
+			refusal := f.Dial(config.RoleAgent).Cluster("us").Put(t.Context(), client.Note(client.TopicSummaries, 1, (&format.Summary{Host: "host", Cluster: "us", Time: 1}).Encode()))
+			health, _ := f.Dial(config.RoleClient).Cluster("us").Recorders[0].Health(t.Context(), &api.HealthRequest{}) // no answer has no problem
+			if advice := fmt.Sprint(refusal, health.GetProblem()); strings.Count(advice, "neither store nor delete") != 2 || strings.Contains(advice, "keep") {
+				return errors.New(advice)
+			}
+			return nil
+		})
+	})
 }
 
 func TestFaultsThatAreClearedOnAFullDiskStayClearedAfterARestart(t *testing.T) {

@@ -1,6 +1,7 @@
 package recorder
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/store/disk"
 )
 
 const (
@@ -47,7 +49,9 @@ func (r *recorder) putFromHost(host string, items []*api.Item) error {
 		if err != nil {
 			return err
 		}
-		if !has {
+		if err := r.disk.Writable(); !has && errors.Is(err, disk.ErrReadOnly) {
+			return fmt.Errorf("the recorder %s: %w", r.Name, err)
+		} else if !has {
 			return fmt.Errorf("the recorder %s has %s free, and the host %q already holds its share, %s; enlarge the disk or keep_size, lower keep_for, remove pins, or record less there",
 				r.Name, config.Size(room), host, config.Size(held))
 		}
