@@ -23,8 +23,6 @@
 **Leads, by reading.**
 
 - Rings that are allocated ahead count against a cgroup's allowance, which is not checked for them. So 20 to 30 busy processes under one limit might have their images refused.
-- `status` tells a read-only recorder to lower `keep_for`, which frees nothing then.
 - One expired story may mark a whole investigation as too late, so that later ones go unpinned.
 - The log's digest is 0 for every RPC message, so a scoped rerun takes any two for the same bytes.
-- With `fence_after` over 17 minutes, a pin may miss the end of a silence of a host in another group.
 - The demonstration's fix was `cured` in two runs of three. In the other the restarted old build did not race, and the cause is not known.

@@ -15,7 +15,7 @@ It took four tries to show this one. A stopped agent's first summary spans the w
 | Have the recorder judge each pin, and keep what that read | It is exact, but each recorder would judge up to 500 pins after each start, across clusters, before it could delete. |
 | Keep a minute around both ends of the silence | **Chosen.** A group sees its own hosts' silences, and those between clusters, in the exchanges that it stores. The rosters show the fenced hosts of other groups. |
 
-Summaries are read in the order of the disk, which a sweep changes, so the times of each link are kept as stretches and not as a latest time. A host of another group that is silent for longer than the margin and yet not fenced, which takes a `fence_after` of over 17 minutes, is not seen.
+Summaries are read in the order of the disk, which a sweep changes, so the times of each link are kept as stretches and not as a latest time. A host of another group that is silent and not yet fenced is not seen. So in a fleet of several groups a pin keeps at least `fence_after` and two minutes after its end, which `pin_limit` does not count beyond the margin.
 
 ## A group that is taken out
 

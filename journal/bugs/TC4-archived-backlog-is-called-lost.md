@@ -12,4 +12,4 @@ State: fixed
 
 **Test.** `TestALazyWindowFindsABacklogInTheArchive` in `internal/store/catalog`.
 
-**Cost.** A command or task that misses a chunk judges its window's time once more. A false report that 0.8 has already made stays listed; `pull` still gives that time.
+**Cost.** A command or task that misses a chunk judges its window's time once more. A false report that 0.8 made is withdrawn once a sweep finds the chunk: each seeks 20 minutes further from the reported time, up to a week (`TestAChunkThatWasReportedWithTheWrongMinutesIsFoundAgain`).

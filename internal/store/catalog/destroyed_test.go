@@ -176,6 +176,29 @@ func TestAPullReportsAChunkThatOnlyTheArchiveHad(t *testing.T) {
 	})
 }
 
+func TestAChunkThatWasReportedWithTheWrongMinutesIsFoundAgain(t *testing.T) {
+	s := newSite(t, "us")
+	s.record("us", "host", 0, 10)
+	s.copy("us")
+	s.recorders.OpenArchive = OpenArchive
+	s.empty("us")
+	c := s.open()
+	must.Eventually(t, "the chunk to be listed as lost", func() error {
+		if err := c.groups[0].ReportLost(t.Context(), []client.ID{siteChunk.ID}, s.at(100), s.at(101)); !must.Get(c.look(t.Context())).destroyed[siteChunk.ID] {
+			return fmt.Errorf("it is not: %v", err)
+		}
+		return nil
+	})
+	s.recorders.SweepEvery = 50 * time.Millisecond
+	s.whileStopped("us", func(string) error { return nil })
+	must.Eventually(t, "the recorder to find it", func() error {
+		if v, err := c.look(t.Context()); err != nil || len(v.destroyed) > 0 {
+			return fmt.Errorf("it is listed as lost: %v", err)
+		}
+		return nil
+	})
+}
+
 func TestASealThatAnEarlierReleaseRelayedIsJudgedAgain(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, "us", "eu")

@@ -165,3 +165,30 @@ func testAClusterAdoptsAPinThatWasAddedAgainAfterItsBackup(t *testing.T) {
 	must.Do(t, retention.Add(t.Context(), us, "incident", now-1, now))
 	awaitHeld(t, eu)
 }
+
+// A host of us may be silent for an hour, and no roster shows that. The cuts of that time are closed by every host's exchanges after it.
+func TestAPinKeepsTheEndOfASilenceThatIsShorterThanFenceAfter(t *testing.T) {
+	recordertest.InVirtualTime(t, func(t *testing.T) {
+		f := recordertest.NewSmall(t, "us", "eu")
+		f.Config.KeepFor, f.Config.FenceAfter, f.SweepEvery = 100*24*time.Hour, time.Hour, time.Second
+		f.StartAll()
+		eu, pinned := f.DialPrivileged().Cluster("eu"), time.Now().UnixMicro()-5*day
+		after := func(d time.Duration) client.Item {
+			at := pinned + d.Microseconds()
+			return client.Note(client.TopicSummaries, at, (&format.Summary{Host: "host", Since: at - 1, Time: at}).Encode())
+		}
+		ending, later := after(time.Hour), after(2*time.Hour)
+		must.Eventually(t, "storing", func() error { return eu.Put(t.Context(), ending, later) })
+		must.Do(t, retention.Add(t.Context(), eu, "incident", pinned, pinned))
+		f.StopAll()
+		f.Config.KeepFor = 24 * time.Hour
+		f.StartAll()
+		must.Eventually(t, "expiry", func() error {
+			if _, err := eu.Get(t.Context(), later.ID); !errors.Is(err, client.ErrAbsent) {
+				return fmt.Errorf("reading the later summary gives %v", err)
+			}
+			return nil
+		})
+		must.Get(eu.Get(t.Context(), ending.ID))
+	})
+}

@@ -24,6 +24,14 @@ const (
 	aroundSilence = time.Minute
 )
 
+// unseenSilence returns how long after a pin the summaries that end a silence may come, if no roster shows it and its host ships to another group.
+func (r *recorder) unseenSilence() int64 {
+	if len(r.fleet.Groups()) == 1 {
+		return 0
+	}
+	return (r.Config.FenceAfter + 2*aroundSilence).Microseconds()
+}
+
 // exchangeTimes has, for each clock that has read another, the times in which it did so with no long silence.
 type exchangeTimes map[[2]clockbounds.ID]seal.Stretches
 

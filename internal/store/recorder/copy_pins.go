@@ -171,6 +171,7 @@ func (c *pinCopier) isGrowing(last retention.CopyMark, pins []retention.Pin) boo
 
 // find queues the summaries that some pins keep, and that have not been sent.
 func (c *pinCopier) find(pins []retention.Pin, margins map[retention.Key]int64, published seal.Manifest) (err error) {
+	c.after = c.unseenSilence()
 	c.found = func(id api.ID) {
 		if !c.sent[id] {
 			c.queue = append(c.queue, id)

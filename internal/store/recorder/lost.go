@@ -25,6 +25,8 @@ const (
 	maxReportedLost = 64 * lostPage
 	// longestSought bounds the time whose index in the archive one call has a recorder read.
 	longestSought = 7 * 24 * time.Hour
+	// soughtPerSweep is how much further, either way, each sweep seeks there the chunks that are listed as lost.
+	soughtPerSweep = 20 * time.Minute
 )
 
 // listLost lists the chunks that this recorder has sought on every peer in vain.
@@ -122,6 +124,16 @@ func (s *sweeper) forgetLost(ctx context.Context, expiry int64) error {
 		}
 	}
 	missing, err := s.archive.Missing(ctx, ids, sought[0], sought[1])
+	// Release 0.8 could report a backlog's chunks with the minutes of their events, and the archive has them under others.
+	if beyond := s.soughtBeyond[sought]; err == nil && len(missing) > 0 && beyond < longestSought.Microseconds() {
+		step := soughtPerSweep.Microseconds()
+		if missing, err = s.archive.Missing(ctx, missing, sought[0]-beyond-step, sought[0]-beyond); err == nil {
+			missing, err = s.archive.Missing(ctx, missing, sought[1]+beyond, sought[1]+beyond+step)
+		}
+		if err == nil && len(missing) == len(ids) { // or else more of that report's chunks may be there
+			s.soughtBeyond[sought] += step
+		}
+	}
 	for _, id := range ids {
 		if err == nil && !slices.Contains(missing, id) {
 			err = s.disk.ForgetLost(id)

@@ -16,6 +16,7 @@ import (
 type pinnedItems struct {
 	pins    []retention.Pin
 	margins map[retention.Key]int64 // each pin's own, since it may be of a time with longer epochs
+	after   int64                   // at least so much is kept after each; see unseenSilence
 	silent  silentStreams
 	found   func(summary api.ID) // if not nil, it is told of each that is added to pinned
 
@@ -134,6 +135,6 @@ func (s *pinnedItems) notePinned(id api.ID, summary *format.Summary) {
 func (s *pinnedItems) isNearAPin(from, to int64) bool {
 	return slices.ContainsFunc(s.pins, func(p retention.Pin) bool {
 		margin := s.margins[p.Key()]
-		return to+margin >= p.From && from-margin <= p.To
+		return to+margin >= p.From && from-max(margin, s.after) <= p.To
 	})
 }

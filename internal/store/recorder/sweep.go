@@ -44,6 +44,8 @@ type sweeper struct {
 	copied archiveProgress
 
 	pinsRead map[string]bool // the other clusters whose pins have been read since the start
+	// soughtBeyond has, by the time that a report of lost chunks gave, how far around that they were sought in vain.
+	soughtBeyond map[[2]int64]int64
 
 	pinnedItems
 	removed map[string]int64 // see lastOfRemoved
@@ -59,8 +61,8 @@ func (r *recorder) grace() int64 {
 func (r *recorder) isOverdue() bool { return time.Since(r.listening).Microseconds() >= r.grace() }
 
 func (r *recorder) sweep(ctx context.Context) {
-	s := &sweeper{recorder: r, due: map[uint64]int64{}, spared: map[uint64]bool{}, pinsRead: map[string]bool{}, margin: r.pinMargin()}
-	s.silent = silentStreams{}
+	s := &sweeper{recorder: r, due: map[uint64]int64{}, spared: map[uint64]bool{}, pinsRead: map[string]bool{}, soughtBeyond: map[[2]int64]int64{}, margin: r.pinMargin()}
+	s.silent, s.after = silentStreams{}, r.unseenSilence()
 	for failing := false; client.Sleep(ctx, cmp.Or(r.SweepEvery, cutsPerSweep*r.Config.CutEvery)); r.disk.Age() {
 		err := errors.Join(s.turn(ctx), r.disk.DrainOverflow())
 		if err != nil && !failing && ctx.Err() == nil {
