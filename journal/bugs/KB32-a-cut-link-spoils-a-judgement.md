@@ -14,4 +14,4 @@ State: partly fixed
 
 **Cost.** With a group down and not yet fenced, a long `open` of a large fleet answers up to 30 s later. A recorder that waits keeps its judgement's memory, and makes no other.
 
-**What is left.** One judgement in trouble still takes about a minute of a core or more; [the rest](../judging-in-trouble.md#what-is-left).
+**What is left.** One judgement in trouble still takes about a minute of a core or more, and no epoch is planned while a silent host awaits its fence (`TestKnownIssueNoEpochIsPlannedWhileASilentHostAwaitsItsFence`); [the rest](../judging-in-trouble.md#what-is-left).
