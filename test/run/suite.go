@@ -16,7 +16,13 @@ type suite struct {
 	name string
 	tags string
 	only []string // if not empty, the tests that belong to this tier
+	// tiny lists the tests that run again, on a reprise whose thresholds are shrunk. See package threshold.
+	tiny []string
+	// allTiny runs every test so, and in no other way.
+	allTiny bool
 }
+
+const tinyPrefix = "tiny-"
 
 func (s suite) dir() string { return filepath.Join("test", s.name) }
 
@@ -34,7 +40,10 @@ func (s suite) build(ctx context.Context, folder string, cores []int) ([]job, re
 	own := filepath.Join(folder, s.name)
 	binary, env := own+".test", []string{programs.Variable + "=" + own}
 	// Listing the tests runs TestMain, which builds the programs.
-	const script = `mkdir "$1"; ln "$1/../reprise" "$1"; go test -c -trimpath -tags "$2" -o "$1.test"; "$1.test" -test.list ^Test`
+	script := `mkdir "$1"; ln "$1/../reprise" "$1"; go test -c -trimpath -tags "$2" -o "$1.test"; "$1.test" -test.list ^Test`
+	if s.allTiny || len(s.tiny) > 0 {
+		script += `; cp -al "$1" "$1.tiny"; rm "$1.tiny/reprise"; go -C ../.. build -trimpath -buildvcs=false -tags tiny -o "$1.tiny/reprise" ./cmd/reprise`
+	}
 	r := job{name: "build-" + s.name, dir: s.dir(), env: env, command: []string{"sh", "-ec", script, "sh", own, s.tags}}.run(ctx, cores)
 	if r.err != nil {
 		return nil, r
@@ -46,19 +55,23 @@ func (s suite) build(ctx context.Context, folder string, cores []int) ([]job, re
 		}
 	}
 	r.output = nil
-	for _, test := range s.only {
+	for _, test := range slices.Concat(s.only, s.tiny) {
 		if !slices.Contains(listed, test) {
 			r.err = errNoSuch(test)
 		}
 	}
 	var jobs []job
 	for _, test := range listed {
-		if len(s.only) > 0 && !slices.Contains(s.only, test) {
-			continue
-		}
 		name := s.name + "/" + test
 		command := []string{binary, "-test.run=^" + test + "$", "-test.timeout=20m", "-test.parallel=2", "-test.paniconexit0"}
-		jobs = append(jobs, job{name: name, cores: cmp.Or(coresOf[name], usualCores), dir: s.dir(), command: command, env: env, offline: true})
+		j := job{name: name, cores: cmp.Or(coresOf[name], usualCores), dir: s.dir(), command: command, env: env, offline: true}
+		if !s.allTiny && (len(s.only) == 0 || slices.Contains(s.only, test)) {
+			jobs = append(jobs, j)
+		}
+		if s.allTiny || slices.Contains(s.tiny, test) {
+			j.name, j.env = tinyPrefix+name, []string{programs.Variable + "=" + own + ".tiny"}
+			jobs = append(jobs, j)
+		}
 	}
 	return jobs, r
 }

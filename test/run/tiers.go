@@ -98,7 +98,14 @@ func full() plan {
 	reruns, rest := conformanceParts("conformance", "-tags="+root)
 	nextReruns, nextRest := conformanceParts("conformance-next", "-go go1.27.3 -grpc v1.81.1")
 	return plan{
-		suites: []suite{{name: "fleet", tags: root}, {name: "promises", tags: root}, {name: "verdicts", tags: root}},
+		suites: []suite{
+			{name: "fleet", tags: root, tiny: []string{
+				"TestAHistoryFetchesOnlyItsStoryWhateverBecomesOfTheCaches", "TestAHistoryOnWorkersIsTheLocalOneAndOutlivesThem",
+				"TestALostHostCostsOnlyThoseThatNeedIt", "TestAnOpenedWindowAnswersAsAPulledOne", "TestSealIsRememberedAcrossACutLink",
+			}},
+			{name: "promises", tags: root},
+			{name: "verdicts", tags: root, tiny: []string{"TestAVerdictIsTheLiveOutcomeOrInconclusive", "TestExplainFindsARaceAndATimeout"}},
+		},
 		queued: []job{step("unit", unitTests("/larkspur$")).on(unitCores), larkspur, demo, kubernetes, reruns, nextReruns},
 		beside: []lane{
 			{rest, nextRest},
@@ -134,7 +141,8 @@ func soak() plan {
 		step("paused-rerun", "go test -timeout 0 -count 1 -v ./test/verdicts -run LongPaused -large"),
 		step("ground-truth", "go test -timeout 0 -count 1 -v -tags measure -parallel 3 ./test/verdicts -run 'ClassicBugs|HeldBackBugs|PageOnOtherSystems'"),
 	}
-	var p plan
+	root := rootTag()
+	p := plan{suites: []suite{{name: "fleet", tags: root, allTiny: true}, {name: "promises", tags: root, allTiny: true}, {name: "verdicts", tags: root, allTiny: true}}}
 	for _, s := range steps {
 		p.queued = append(p.queued, s.on(everyCore))
 	}
