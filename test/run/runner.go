@@ -87,7 +87,9 @@ func (r *runner) run(ctx context.Context, p plan) error {
 // build builds the suites that have a chosen test, all at once, and returns their tests.
 func (r *runner) build(ctx context.Context, folder string, suites []suite) []job {
 	suites = slices.DeleteFunc(slices.Clone(suites), func(s suite) bool {
-		wanted := func(word string) bool { return strings.TrimPrefix(word, tinyPrefix) == s.name || s.declares(path.Base(word)) }
+		wanted := func(word string) bool {
+			return strings.TrimPrefix(word, tinyPrefix) == s.name || s.declares(path.Base(word))
+		}
 		return len(r.only) > 0 && !slices.ContainsFunc(r.only, wanted)
 	})
 	if len(suites) == 0 {

@@ -103,7 +103,7 @@ func full() plan {
 				"TestAHistoryFetchesOnlyItsStoryWhateverBecomesOfTheCaches", "TestAHistoryOnWorkersIsTheLocalOneAndOutlivesThem",
 				"TestALostHostCostsOnlyThoseThatNeedIt", "TestAnOpenedWindowAnswersAsAPulledOne", "TestSealIsRememberedAcrossACutLink",
 			}},
-			{name: "promises", tags: root},
+			{name: "promises", tags: root, tiny: []string{"TestHarshStorm", "TestLostCluster", "TestQuestions"}},
 			{name: "verdicts", tags: root, tiny: []string{"TestAVerdictIsTheLiveOutcomeOrInconclusive", "TestExplainFindsARaceAndATimeout"}},
 		},
 		queued: []job{step("unit", unitTests("/larkspur$")).on(unitCores), larkspur, demo, kubernetes, reruns, nextReruns},
