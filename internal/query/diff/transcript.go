@@ -2,6 +2,7 @@ package diff
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/json"
 	"os"
 	"path/filepath"
@@ -44,21 +45,24 @@ func Transcribe(said []inspect.Message) Transcript {
 	return t
 }
 
-// Keep stores the transcripts beside a rerun.
+// Keep stores the transcripts beside a rerun, after their hash.
 func (t *Transcripts) Keep(rerun *window.Window) error {
 	b, err := json.Marshal(t)
 	if err != nil {
 		return err
 	}
-	path := rerun.Cache(transcriptsFile)
-	return cmp.Or(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, b, 0o600))
+	path, sum := rerun.Cache(transcriptsFile), sha256.Sum256(b)
+	return cmp.Or(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, append(sum[:], b...), 0o600))
 }
 
 // keptTranscripts returns the cached transcripts of a window and a rerun of it, or nil if there are none, or they are damaged.
 func keptTranscripts(recorded, rerun *window.Window) *Transcripts {
 	t := new(Transcripts)
 	b, err := os.ReadFile(rerun.Cache(transcriptsFile))
-	if err != nil || json.Unmarshal(b, t) != nil || t.Of != recorded.Hash {
+	if err != nil || len(b) < sha256.Size || sha256.Sum256(b[sha256.Size:]) != [sha256.Size]byte(b) {
+		return nil
+	}
+	if json.Unmarshal(b[sha256.Size:], t) != nil || t.Of != recorded.Hash {
 		return nil
 	}
 	return t

@@ -120,16 +120,18 @@ func TestARecordedRequestMayGoElsewhereIfItHasMovedOrItsReplicaIsBusy(t *testing
 // The other request is for another path, so it is not among the picks of this one's route.
 func TestARequestKeepsItsReplicaOnlyWhileItKeepsItsTurn(t *testing.T) {
 	for name, c := range map[string]struct {
-		sentAt, otherAt  int64
-		isMade, isVaried bool
+		sentAt, otherAt             int64
+		isMade, isOutside, isVaried bool
 	}{
-		"before the other": {sentAt: 100, otherAt: 200},
-		"after it":         {sentAt: 100, otherAt: 50, isMade: true},
-		"a little late":    {sentAt: 150, otherAt: 200},
-		"passing it":       {sentAt: 300, otherAt: 200, isMade: true, isVaried: true},
-		"passed by it":     {sentAt: 100, otherAt: 200, isMade: true, isVaried: true},
-		"while it is late": {sentAt: 100, otherAt: 50, isVaried: true},
-		"just beside it":   {sentAt: 100, otherAt: 99},
+		"before the other":            {sentAt: 100, otherAt: 200},
+		"after it":                    {sentAt: 100, otherAt: 50, isMade: true},
+		"a little late":               {sentAt: 150, otherAt: 200},
+		"passing it":                  {sentAt: 300, otherAt: 200, isMade: true, isVaried: true},
+		"passed by it":                {sentAt: 100, otherAt: 200, isMade: true, isVaried: true},
+		"while it is late":            {sentAt: 100, otherAt: 50, isVaried: true},
+		"passing an outside client's": {sentAt: 300, otherAt: 200, isOutside: true, isVaried: true},
+		"after such a one":            {sentAt: 100, otherAt: 50, isOutside: true},
+		"just beside it":              {sentAt: 100, otherAt: 99},
 	} {
 		usual, other := opening(4, abi.Stream), opening(4, abi.Stream)
 		w, ps := changed(lifeOf("client", "h"), lifeOf("a", "h", usual), lifeOf("b", "h", other, listening("127.0.0.1:2")))
@@ -140,7 +142,11 @@ func TestARequestKeepsItsReplicaOnlyWhileItKeepsItsTurn(t *testing.T) {
 			h := &hop{client: &baseline.Exchange{Asks: []abi.Record{{Time: at * ms}}}, server: &baseline.Exchange{Opening: server}, used: server == usual || c.isMade}
 			x.hops, x.byAsk[h.client] = append(x.hops, h), h
 		}
-		x.findTurns()
+		if c.isOutside {
+			x.hops = slices.DeleteFunc(x.hops, func(h *hop) bool { return h.server.Opening == other })
+			other.Requests = []baseline.Request{{Time: c.otherAt * ms}}
+		}
+		x.findTurns(ps)
 		x.hops, x.storyLeft[""] = nil, 1
 		own := pick{usual, 100 * ms}
 		client.pickReplica(passage{like: own, picks: []pick{own}, isRecorded: true, isOfStory: true}, &abi.Record{Time: c.sentAt * ms})

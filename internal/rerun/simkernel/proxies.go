@@ -157,6 +157,7 @@ func (w *World) findProxies() {
 	for _, address := range slices.Sorted(maps.Keys(w.outside)) {
 		if x := w.outside[address].proxy; x != nil {
 			x.settle()
+			x.findTurns(w.processes)
 		}
 	}
 }
@@ -210,7 +211,6 @@ func (x *proxy) settle() {
 		x.join(t.socket.owner)
 	}
 	x.settleStreams()
-	x.findTurns()
 	x.findOutages()
 	x.learnHangUps()
 	x.measureLoads()

@@ -12,19 +12,31 @@ import (
 // A turn is one recorded request that a proxy passed on.
 type turn struct {
 	pick
-	isMade *bool // the rerun has made it too
+	isMade *bool // the rerun has made it too; nil for an outside client's, which keeps its time
 }
 
 func serviceAt(p pick) string { return p.server.Life.Process.Service }
 
 // findTurns lists the recorded requests by the service that got them, in order.
-func (x *proxy) findTurns() {
+func (x *proxy) findTurns(processes []*process) {
 	note := func(p pick, isMade *bool) { x.turns[serviceAt(p)] = append(x.turns[serviceAt(p)], turn{p, isMade}) }
 	for _, h := range x.hops {
 		note(pick{h.server.Opening, h.sentAt()}, &x.byAsk[h.client].used)
 	}
 	for _, c := range x.calls {
 		note(c.pick(), &c.used)
+	}
+	for _, p := range processes {
+		if x.turns[p.Process.Service] == nil {
+			continue
+		}
+		for _, o := range p.Openings { // nothing says whether such a client came through the proxy
+			for _, r := range o.Requests {
+				if o.Outside() && !o.Dialled() && r.Sender.Process == 0 {
+					note(pick{o, r.Time}, nil)
+				}
+			}
+		}
 	}
 	for _, all := range x.turns {
 		slices.SortStableFunc(all, func(a, b turn) int { return cmp.Compare(a.sentAt, b.sentAt) })
@@ -43,6 +55,6 @@ func (x *proxy) hasChangedPlaces(w *World, r passage, now int64) bool {
 	if !r.isOfStory || w.Scope != nil {
 		return false
 	}
-	isLate, isEarly := func(t turn) bool { return !*t.isMade }, func(t turn) bool { return *t.isMade }
+	isLate, isEarly := func(t turn) bool { return t.isMade != nil && !*t.isMade }, func(t turn) bool { return t.isMade != nil && *t.isMade }
 	return slices.ContainsFunc(all[:first(from-w.Tolerance)], isLate) || slices.ContainsFunc(all[first(until+w.Tolerance+1):], isEarly)
 }
