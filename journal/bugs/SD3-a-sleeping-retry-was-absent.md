@@ -7,4 +7,7 @@ State: fixed
 **Cause.** Only open calls counted as unfinished work.
 **Fix.** The story's goroutines, timers and queued jobs that are left as the rerun ends are counted, by service and function, against those that the recording leaves. One more makes the verdict inconclusive. `test` does the same against its baseline.
 **Test.** `TestASymptomIsNotAbsentWhileNewWorkOfTheStoryIsPending`, `TestOnlyAFixPassesAKeptIncident`
-**Cost.** No rerun. `test` traces each of the file's timings. A fix that leaves a new long timer for each request is inconclusive. A job that waits in a plain slice or map is still not seen.
+**Cost.** No rerun. `test` traces each of the file's timings. A fix that leaves a new long timer for each request is inconclusive.
+
+**A retry that waits in a slice or a map** leaves no note. A caller that put a failed order in a slice, for a sweep to post 6 s later, was still `absent`. So a verdict is now `inconclusive` if a call of the story fails only in the rerun, its caller neither repeats it nor answers 5xx, and that process has a timer of the service's own code (`TestAFailureThatIsNeitherRepeatedNorReportedMayWaitInMemory`).
+That costs the verdict of a true fallback in a process with such a timer. Searching the heap for the story's text was rejected on paper: buffers and garbage hold it too. A sweep that never fires in the window or its run-up is still not seen, and `test` does not apply this rule.

@@ -93,6 +93,11 @@ func isUpkeep(state work.State, function string) bool {
 	if state == work.Armed && strings.HasPrefix(function, "context.") { // nobody cancelled it, so a context.AfterFunc may wait for it
 		return false
 	}
+	return IsLibrarys(function)
+}
+
+// IsLibrarys reports whether a function is of a library whose goroutines and timers only look after its own connections.
+func IsLibrarys(function string) bool {
 	return slices.ContainsFunc(upkeep, func(path string) bool {
 		return strings.HasPrefix(function, path+".") || strings.HasPrefix(function, path+"/")
 	})

@@ -2,10 +2,12 @@ package verdict
 
 import (
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
 
+	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/query/trace"
 	"reprise.dev/reprise/internal/query/work"
 )
@@ -73,6 +75,52 @@ func (s *silence) stillPending() *objection {
 		}
 	}
 	return nil
+}
+
+// mayBeParked objects to a call of the story that has failed only in the rerun, and that its caller has neither made again nor reported.
+// No note shows a retry that waits in a slice or a map. But only a loop of the service's own can take it from there.
+func (s *silence) mayBeParked() *objection {
+	type attempt struct{ service, method string }
+	// failures returns the calls whose last attempt has failed.
+	failures := func(r *run) map[attempt]*call {
+		all := map[attempt]*call{}
+		for _, c := range r.timeline.calls {
+			if c.serves || r.story[c.request.id()] == 0 {
+				continue
+			}
+			key := attempt{c.request.process.Service, c.method}
+			if last := all[key]; last == nil || last.request.time < c.request.time {
+				all[key] = c
+			}
+		}
+		maps.DeleteFunc(all, func(_ attempt, c *call) bool { return !r.hasFailed(c) })
+		return all
+	}
+	recorded, failed := failures(s.recorded), failures(s.changed)
+	for _, c := range s.is.calls {
+		key := attempt{c.request.process.Service, c.method}
+		if failed[key] != c || recorded[key] != nil {
+			continue
+		}
+		if served := c.request.start().call; served != nil && served.serves && s.changed.hasFailed(served) {
+			continue
+		}
+		name := c.request.process.Name
+		isOwn := func(loop trace.Sleeper) bool { return !trace.IsLibrarys(loop.Function) }
+		if slices.ContainsFunc(slices.Concat(s.was.sleepers(name, 0, never), s.is.sleepers(name, 0, never)), isOwn) {
+			return &objection{
+				why: fmt.Sprintf("The story may not have finished: %s neither repeats nor reports its %s, which has failed (%v), and has a timer that may yet try it again",
+					name, c.method, c.request.id()),
+				remedy: s.longerRun() + "; if it never tries again, apply the change live",
+			}
+		}
+	}
+	return nil
+}
+
+// hasFailed reports whether a call has no reply, or one of the class 5xx.
+func (r *run) hasFailed(c *call) bool {
+	return c.reply == nil || r.statuses[c.reply.id()] == "5" || c.reply.kind == inspect.Fault
 }
 
 // followsDelay reports whether a request of the rerun is a delayed one, or came of one.

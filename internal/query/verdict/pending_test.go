@@ -1,9 +1,12 @@
 package verdict
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
+	"reprise.dev/reprise/internal/format"
+	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/query/trace"
 	"reprise.dev/reprise/internal/query/work"
 	"reprise.dev/reprise/internal/rerun"
@@ -37,6 +40,91 @@ func TestASymptomIsNotAbsentWhileNewWorkOfTheStoryIsPending(t *testing.T) {
 		}
 		if o, err := e.objection(Absent); err != nil || (o != nil) != c.objects || o != nil && !strings.Contains(o.why, "has not finished") {
 			t.Errorf("%s: the objection is %v, %v", name, o, err)
+		}
+	}
+}
+
+// A story is the calls of one run, each of which holds the story's text.
+type story struct {
+	*run
+	process *window.Process
+}
+
+func newStory() story {
+	p := &window.Process{Process: format.Process{ID: 1, Name: "desk", Service: "desk"}}
+	r := newRun(nil, 0)
+	r.timeline = &timeline{steps: map[format.ProcessID][]*step{}}
+	return story{r, p}
+}
+
+// add makes a call that comes of another, or of none. Its status is "" if it has no reply.
+func (s story) add(cause *call, method, status string, serves bool) *call {
+	seq := uint64(2 * len(s.timeline.calls))
+	c := &call{request: &step{process: s.process, seq: seq, time: int64(seq)}, method: method, serves: serves, delivered: true, answered: never}
+	if c.request.call, s.story[c.request.id()] = c, 1; cause != nil {
+		c.request.cause, c.peer = cause.request, s.process.ID
+	}
+	if status != "" {
+		c.reply, c.answered = &step{process: s.process, seq: seq + 1}, int64(seq)+1
+		s.statuses[c.reply.id()] = status
+	}
+	s.timeline.calls = append(s.timeline.calls, c)
+	return c
+}
+
+func silenceOf(was, is story) *silence {
+	return &silence{experiment: &experiment{Predicate: Predicate{About: "SHP-1"}, recorded: was.run, changed: is.run, was: was.timeline, is: is.timeline}}
+}
+
+func TestAFailureThatIsNeitherRepeatedNorReportedMayWaitInMemory(t *testing.T) {
+	for name, c := range map[string]struct {
+		recorded, answer, loop string
+		attempts               []string
+		objects                bool
+	}{
+		"a timeout is swallowed":   {"2", "2", "main.sweep", []string{""}, true},
+		"so is a 503":              {"2", "2", "main.sweep", []string{"5"}, true},
+		"it is reported":           {"2", "5", "main.sweep", []string{""}, false},
+		"it is repeated":           {"2", "2", "main.sweep", []string{"", "2"}, false},
+		"it failed live too":       {"", "2", "main.sweep", []string{""}, false},
+		"only a library has loops": {"2", "2", "database/sql.(*DB).connectionCleaner", []string{""}, false},
+	} {
+		was, is := newStory(), newStory()
+		was.in = &inspect.Inspector{Window: &window.Window{Manifest: new(window.Manifest)}}
+		was.add(was.add(nil, "POST /order", "2", true), "POST /post", c.recorded, false)
+		order := is.add(nil, "POST /order", c.answer, true)
+		for _, status := range c.attempts {
+			is.add(order, "POST /post", status, false)
+		}
+		was.timeline.steps[1] = []*step{{process: was.process, time: 1, kind: timer, sleeper: trace.Sleeper{Function: c.loop}}}
+		if o := silenceOf(was, is).mayBeParked(); (o != nil) != c.objects {
+			t.Errorf("%s: the objection is %v", name, o)
+		}
+	}
+}
+
+func TestAFixMayKeepTheIncidentsTimeoutAndChangeItsWords(t *testing.T) {
+	for name, c := range map[string]struct {
+		recorded string   // the status of the first attempt
+		served   []string // in the rerun
+		objects  bool
+	}{
+		"both attempts are served": {"", []string{"2", "2"}, false},
+		"one never arrives":        {"", []string{"2"}, true},
+		"one hangs":                {"", []string{"", "2"}, true},
+		"the timeout is new":       {"2", []string{"2", "2"}, true},
+	} {
+		was, is := newStory(), newStory()
+		was.add(was.add(nil, "POST /post", c.recorded, false), "POST /post", "2", true)
+		first, second := is.add(nil, "POST /post", "", false), is.add(nil, "POST /post", "2", false)
+		is.requests[first.request.id()], is.requests[second.request.id()] = "attempt=1", "attempt=2"
+		for i, status := range c.served {
+			is.requests[is.add(first, "POST /post", status, true).request.id()] = fmt.Sprint("attempt=", i+1)
+		}
+		s := silenceOf(was, is)
+		s.cured, s.end, s.horizon, s.change.Builds = true, 100, 100, []rerun.Build{{Service: "desk"}}
+		if o := s.unfinished(); (o != nil) != c.objects {
+			t.Errorf("%s: the objection is %v", name, o)
 		}
 	}
 }

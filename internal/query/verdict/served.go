@@ -67,6 +67,32 @@ func (s *silence) unanswered() *objection {
 	return s.unreached()
 }
 
+// timesOutAsRecorded reports whether an unanswered call is the timeout that the incident had, though a new build may word it otherwise, or
+// reach another replica. Each attempt must have reached a server, and no more may be left unanswered there, or the symptom may have gone with one.
+func (s *silence) timesOutAsRecorded(c *call) bool {
+	if len(s.change.Builds) == 0 || !s.concerns(s.changed, c) {
+		return false
+	}
+	type tally struct{ made, givenUp, served, hung int }
+	count := func(r *run) (n tally) {
+		for _, other := range r.timeline.calls {
+			all, unanswered := &n.made, &n.givenUp
+			if other.serves {
+				all, unanswered = &n.served, &n.hung
+			}
+			if other.method != c.method || other.serves && (other.peer == 0 || !other.delivered) || !s.concerns(r, other) {
+				continue
+			}
+			if *all++; other.answered == never {
+				*unanswered++
+			}
+		}
+		return n
+	}
+	was, is := count(s.recorded), count(s.changed)
+	return was.givenUp > 0 && is.served >= is.made && is.hung <= was.hung && (!c.serves || c.peer != 0 && c.delivered)
+}
+
 // entries returns the story's recorded requests that came to a restarted service from elsewhere, up to the symptom. It leaves out retries.
 func (e *experiment) entries() (all []*call) {
 	last := int64(never)

@@ -213,7 +213,7 @@ func (s *silence) objection() *objection {
 			}
 		}
 	}
-	return cmp.Or(s.endsTooSoon(), s.checkedEarly(), s.doubt(processes, bound), s.unfinished(), s.unserved(), s.alarmGone(), missed, s.stillPending(), s.ambiguity(), s.undecoded())
+	return cmp.Or(s.endsTooSoon(), s.checkedEarly(), s.doubt(processes, bound), s.unfinished(), s.unserved(), s.alarmGone(), missed, s.stillPending(), s.mayBeParked(), s.ambiguity(), s.undecoded())
 }
 
 // longerRun is the remedy for a rerun that ends too soon.
@@ -278,6 +278,7 @@ func (s *silence) unfinished() *objection {
 		case c.answered != never || !matters || gaveUp || retried || s.lost[c] && c.serves && !s.cured || repeated[like] > c.request.time:
 		case excuses[like] > 0 && !s.delayed[c]:
 			excuses[like]--
+		case s.timesOutAsRecorded(c):
 		case first == nil || c.request.time > first.request.time: // the innermost
 			first = c
 		}
