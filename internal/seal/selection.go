@@ -3,12 +3,14 @@ package seal
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"strings"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/hostid"
+	"reprise.dev/reprise/internal/store/roster"
 )
 
 // A Selection chooses processes by their names, with patterns as for path.Match. An empty one is the whole fleet.
@@ -79,6 +81,14 @@ type residents struct {
 	lives []life
 	// unknown says that the place has recorded processes, or may have, and that the evidence names none of them.
 	unknown bool
+	// earlier has the machines of a host that fell silent before the horizon, though it has others: by the Time of
+	// each one's last summary, when that machine ended.
+	earlier map[int64]int64
+}
+
+// isUnknownFrom reports whether the evidence may lack the name of a process that ran there at an instant or later. r may be nil.
+func (r *residents) isUnknownFrom(t int64) bool {
+	return r != nil && (r.unknown || slices.ContainsFunc(slices.Collect(maps.Values(r.earlier)), func(ended int64) bool { return ended >= t }))
 }
 
 // A life is a process, and a time outside which it did not run.
@@ -107,6 +117,19 @@ func (v *Verdict) gatherPlaces(manifests []Manifest) {
 	for _, s := range v.Summaries() {
 		v.residents(s.HostID()).unknown = false
 	}
+	for _, h := range v.hosts {
+		r := v.residents(h.ID)
+		for _, in := range h.incarnations {
+			last, ended := h.chains[roster.Key(h.Name, in.ID)], cmp.Or(in.Until, never)
+			isRead := slices.ContainsFunc(h.summaries, func(s *format.Summary) bool { return s.Incarnation == in.ID })
+			if last != 0 && last < v.horizon && ended >= v.horizon && !isRead {
+				if r.earlier == nil {
+					r.earlier = map[int64]int64{}
+				}
+				r.earlier[last] = ended
+			}
+		}
+	}
 	for _, l := range v.logs {
 		known := life{l.Process, Stretch{From: l.parts[0].from, To: never}}
 		last := len(l.parts) - 1
@@ -127,21 +150,40 @@ func (v *Verdict) addLife(l life) {
 	}
 }
 
-// Unnamed lists the hosts that stand in the way between two times, and of which the evidence has no summary.
-func (v *Verdict) Unnamed(from, to int64) (hosts []hostid.ID) {
-	for _, o := range v.obstacles {
-		subject := o.subject()
-		if r := v.places[subject.HostID()]; r != nil && r.unknown && subject.Host != "" && o.from <= to && o.to >= from {
-			hosts = append(hosts, subject.HostID())
-		}
-	}
-	slices.SortFunc(hosts, hostid.Compare)
-	return slices.Compact(hosts)
+// A Last is the date of the last summary of a host, or of one of its machines.
+type Last struct {
+	Host hostid.ID
+	Time int64
 }
 
-// Name tells the verdict which processes such a host ran, by its last summary. It changes no state of the whole fleet.
+// Unnamed lists those that the evidence lacks, of the hosts that stand in the way between two times.
+func (v *Verdict) Unnamed(from, to int64) (lasts []Last) {
+	blocking := map[hostid.ID]bool{}
+	for _, o := range v.obstacles {
+		if subject := o.subject(); subject.Host != "" && o.from <= to && o.to >= from {
+			blocking[subject.HostID()] = true
+		}
+	}
+	for _, h := range v.hosts {
+		r := v.places[h.ID]
+		if !blocking[h.ID] {
+			continue
+		}
+		if _, listed := r.earlier[h.stored]; r.unknown && !listed {
+			lasts = append(lasts, Last{h.ID, h.stored})
+		}
+		for _, time := range slices.Sorted(maps.Keys(r.earlier)) {
+			lasts = append(lasts, Last{h.ID, time})
+		}
+	}
+	return lasts
+}
+
+// Name tells the verdict which processes such a host ran, by one of those. It changes no state of the whole fleet.
 func (v *Verdict) Name(last *format.Summary) {
-	v.residents(last.HostID()).unknown = false
+	known := v.residents(last.HostID())
+	known.unknown = false
+	delete(known.earlier, last.Time)
 	for _, r := range last.Reports {
 		if !r.Exited {
 			v.addLife(life{r.Process, Stretch{From: forever, To: never}})
@@ -199,7 +241,7 @@ func (v *Verdict) Only(selection Selection, known ...Match) *Verdict {
 		case subject.Name != "":
 			return selection.Has(subject.Name)
 		}
-		counts := byOwn(subject.HostID()) && byAll(subject.HostID())
+		counts := byOwn(subject.HostID(), o.from) && byAll(subject.HostID(), o.from)
 		only.lacksNames = only.lacksNames || counts && !only.RanSelected(subject.HostID())
 		return counts
 	}
@@ -214,14 +256,14 @@ func (v *Verdict) Only(selection Selection, known ...Match) *Verdict {
 	return &only
 }
 
-// mayRun returns whether a place may run a selected process, given those that have been found.
-func (v *Verdict) mayRun(selection Selection, found []Match) func(place) bool {
+// mayRun returns whether a place may run a selected process from an instant on, given those that have been found.
+func (v *Verdict) mayRun(selection Selection, found []Match) func(place, int64) bool {
 	placed, hosting := selection.IsAmong(found), map[place]bool{}
 	for _, m := range found {
 		hosting[m.Host], hosting[place{Cluster: m.Host.Cluster}] = true, true
 	}
-	return func(p place) bool {
-		return hosting[p] || len(found) == 0 || !placed && v.places[p] != nil && v.places[p].unknown
+	return func(p place, from int64) bool {
+		return hosting[p] || len(found) == 0 || !placed && v.places[p].isUnknownFrom(from)
 	}
 }
 

@@ -168,28 +168,28 @@ func (c *Catalog) evaluateWithOrigins(ctx context.Context, v *view, e seal.Evide
 	return verdict, err
 }
 
-// silentBefore returns the hosts whose summaries end before a horizon, though their services may still have been running then.
-func (v *view) silentBefore(horizon, runUp int64) (hosts []hostid.ID) {
+// silentBefore returns the last of each host whose summaries end before a horizon, though its services may still have been running then.
+func (v *view) silentBefore(horizon, runUp int64) (hosts []seal.Last) {
 	for _, m := range v.manifests {
 		for name, stored := range m.Stored {
 			member, _ := m.Roster.Latest(name)
 			if removal := m.Removal(member); stored < horizon && !removal.Left && cmp.Or(removal.After, horizon) >= horizon-2*runUp {
-				hosts = append(hosts, hostid.ID{Cluster: m.Cluster, Name: name})
+				hosts = append(hosts, seal.Last{Host: hostid.ID{Cluster: m.Cluster, Name: name}, Time: stored})
 			}
 		}
 	}
 	return hosts
 }
 
-// lastSummaries returns the last that is stored of each of some hosts, as far as they can be read.
-func (c *Catalog) lastSummaries(ctx context.Context, v *view, hosts []hostid.ID) []*format.Summary {
+// lastSummaries returns those of some dates, as far as they can be read.
+func (c *Catalog) lastSummaries(ctx context.Context, v *view, dates []seal.Last) []*format.Summary {
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout+client.Patience(ctx))
 	defer cancel()
 	last := make([][]*format.Summary, len(c.groups))
 	c.eachGroup(func(i int, cluster *client.Cluster) {
 		seen := map[format.Hash]bool{}
-		for _, host := range hosts {
-			stored := v.manifests[c.clusterOf(i)].Stored[host.Name]
+		for _, date := range dates {
+			host, stored := date.Host, date.Time
 			if host.Cluster != cluster.Main().Name || stored == 0 {
 				continue
 			}
