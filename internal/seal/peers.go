@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+	"strings"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/parallel"
@@ -58,19 +59,39 @@ type hostRange struct {
 }
 
 // PeerNames returns the names that any cluster has stored. A withdrawal in one cluster ends the earlier statements
-// of that name in all, since a cluster that was retired or rebuilt can no longer end its own.
+// of that name in all, since a cluster that was retired or rebuilt can no longer end its own. But each cluster has its own
+// Services, which may be named alike, so another ends one of those only if its cluster is retired, and by its address.
 func PeerNames(manifests []Manifest) format.PeerNames {
 	var all roster.Roster
+	byCluster, isListed := map[string]format.PeerNames{}, map[string]bool{}
+	note := func(cluster string, names format.PeerNames) {
+		all = all.Merge(roster.Roster{PeerNames: names})
+		byCluster[cluster] = append(byCluster[cluster], names...)
+	}
 	for _, m := range manifests {
-		all = all.Merge(roster.Roster{PeerNames: m.Roster.PeerNames})
-		for _, seen := range m.Others {
-			all = all.Merge(roster.Roster{PeerNames: seen.PeerNames})
+		isListed[m.Cluster] = true
+		note(m.Cluster, m.Roster.PeerNames)
+		for cluster, seen := range m.Others {
+			note(cluster, seen.PeerNames)
 		}
+	}
+	clusterOf := map[format.PeerName]string{} // by a statement without its end
+	unended := func(n format.PeerName) format.PeerName {
+		return format.PeerName{Name: n.Name, Address: n.Address, Added: n.Added}
+	}
+	for _, cluster := range slices.Sorted(maps.Keys(byCluster)) {
+		for _, n := range byCluster[cluster] {
+			clusterOf[unended(n)] = cluster
+		}
+	}
+	mayEnd := func(ended, n format.PeerName) bool {
+		cluster := clusterOf[unended(n)]
+		return !strings.HasPrefix(n.Name, format.ServicePrefix) || cluster == clusterOf[unended(ended)] || !isListed[cluster] && n.Address == ended.Address
 	}
 	names := slices.Clone(all.PeerNames)
 	for i, n := range all.PeerNames {
 		for _, ended := range all.PeerNames {
-			if n.Until == 0 && ended.Until != 0 && ended.Until >= n.Added && ended.Name == n.Name {
+			if n.Until == 0 && ended.Until != 0 && ended.Until >= n.Added && ended.Name == n.Name && mayEnd(ended, n) {
 				names[i].Until = min(cmp.Or(names[i].Until, never), ended.Until)
 			}
 		}
