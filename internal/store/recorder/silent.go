@@ -6,6 +6,7 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/retention"
+	"reprise.dev/reprise/internal/store/roster"
 )
 
 // silentStreams tells the sweeper what a host may still need that has shipped nothing since the horizon.
@@ -70,17 +71,33 @@ func (ss silentStreams) keeps(summary *format.Summary) (names []format.Hash) {
 	return names
 }
 
-// lastOfRemoved returns the Time of the last summary of each host that had fallen silent by some pinned time, and has
-// since been removed. Without it, a pull of other processes must allow for that host having run any of them.
-func (s *sweeper) lastOfRemoved(published seal.Manifest) map[string]int64 {
-	lasts := map[string]int64{}
+// A lastSummary is that of a host, or of one of its machines.
+type lastSummary struct {
+	host string
+	time int64
+}
+
+// lastsOfEnded returns until when the last summary is needed of each host that has been removed, and of each machine that has ended.
+// Without it, a pull of other processes in the time of its silence must allow for that host having run any of them.
+func (s *sweeper) lastsOfEnded(published seal.Manifest) map[lastSummary]int64 {
+	lasts := map[lastSummary]int64{}
+	note := func(last lastSummary, ended int64) {
+		// A reader looks for the hosts that were removed within two run-ups of its evidence.
+		isPinned := func(p retention.Pin) bool { return last.time <= p.To && ended >= p.From-3*s.margins[p.Key()] }
+		if slices.ContainsFunc(s.pins, isPinned) {
+			ended = forever
+		}
+		lasts[last] = max(lasts[last], ended)
+	}
 	for host, stored := range published.Stored {
 		member, _ := published.Roster.Latest(host)
-		removal := published.Removal(member)
-		// A reader looks for the hosts that were removed within two run-ups of its evidence.
-		needs := func(p retention.Pin) bool { return stored <= p.To && removal.After >= p.From-3*s.margins[p.Key()] }
-		if removal.After != 0 && !removal.Left && slices.ContainsFunc(s.pins, needs) {
-			lasts[host] = stored
+		if removal := published.Removal(member); removal.After != 0 && !removal.Left {
+			note(lastSummary{host, stored}, removal.After)
+		}
+	}
+	for _, in := range published.Roster.Incarnations {
+		if in.Until != 0 {
+			note(lastSummary{in.Host, published.Chains[roster.Key(in.Host, in.ID)]}, in.Until)
 		}
 	}
 	return lasts

@@ -79,3 +79,37 @@ func testASilentHostsLastSummaryIsKept(t *testing.T) {
 	remove()
 	p.awaitOnly()
 }
+
+// The host was silent through all the time that is kept, so a pull of any of that needs to know what it ran.
+func TestTheLastSummaryOfAHostThatHasJustEndedIsKept(t *testing.T) {
+	for name, end := range map[string]func(r roster.Roster, now int64) roster.Roster{
+		"removed": func(r roster.Roster, now int64) roster.Roster { return r.Dismiss("lost", now) },
+		"restarted": func(r roster.Roster, now int64) roster.Roster {
+			return r.Admit(roster.Applicant{Host: "lost", Incarnation: 2, Asked: now, Predecessors: []uint64{1}}, now)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			recordertest.InVirtualTime(t, func(t *testing.T) {
+				p, _ := stageSilentHosts(t)
+				const last, lastButOne = 2, 3
+				stored := p.now - 5*day
+				for i, at := range map[int]int64{last: stored, lastButOne: stored - 1} {
+					s := &format.Summary{Host: "lost", Incarnation: 1, Since: at - 1, Time: at}
+					p.days[i] = []client.Item{client.Note(client.TopicSummaries, at, s.Encode())}
+					must.Do(t, p.c.Put(t.Context(), p.days[i]...))
+					awaitWhole(t, p.c, p.days[i])
+				}
+				m := seal.Manifest{Cluster: "us", Stored: map[string]int64{"lost": stored}, Chains: map[string]int64{roster.Key("lost", 1): stored}}
+				m.Roster = end(roster.Roster{}.Admit(roster.Applicant{Host: "lost", Incarnation: 1}, stored-day).Fence("lost", stored), p.now)
+				if name == "restarted" {
+					m.Stored["lost"], m.Chains[roster.Key("lost", 2)] = p.now+2, p.now+2
+				}
+				published := client.Note(client.TopicManifests, p.now+2, m.Encode())
+				must.Do(t, p.f.Dial(config.RoleRecorder).Cluster("us").Put(t.Context(), published))
+				awaitWhole(t, p.c, []client.Item{published})
+				p.restart(time.Hour, 0)
+				p.awaitOnly(cutOffHost, last)
+			})
+		})
+	}
+}

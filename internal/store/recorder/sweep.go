@@ -48,8 +48,8 @@ type sweeper struct {
 	soughtBeyond map[[2]int64]int64
 
 	pinnedItems
-	removed map[string]int64 // see lastOfRemoved
-	latest  map[string]int64 // by topic: items from this time on are among its latest
+	lasts  map[lastSummary]int64 // see lastsOfEnded
+	latest map[string]int64      // by topic: items from this time on are among its latest
 }
 
 // grace is how long after it has expired something is overdue.
@@ -118,7 +118,7 @@ func (s *sweeper) turn(ctx context.Context) error {
 			return err
 		}
 	}
-	s.removed = s.lastOfRemoved(published)
+	s.lasts = s.lastsOfEnded(published)
 	if err := s.mark(kept.Horizon); err != nil {
 		return err
 	}
@@ -314,11 +314,11 @@ func (s *sweeper) neededUntil(r disk.Resident, written int64) (int64, error) {
 		if s.notePinned(api.ID(l.Id), summary); s.pinned[api.ID(l.Id)] { // it came after this turn's marking
 			return forever, nil
 		}
-		if last, removed := s.removed[summary.Host]; removed && summary.Time == last || s.silent.endsWith(summary) {
+		if s.silent.endsWith(summary) {
 			return forever, nil
 		}
 		_, to := summary.Extent()
-		return to, nil
+		return max(to, s.lasts[lastSummary{summary.Host, summary.Time}]), nil
 	}
 	if _, known := s.latest[l.Topic]; !known {
 		last, err := s.disk.List(&api.ListRequest{Topic: l.Topic, To: forever, Last: latestKept})
