@@ -95,3 +95,26 @@ func TestOpenWaitsOutAShortCutSoonerThanJudgeALongSpan(t *testing.T) {
 		}
 	})
 }
+
+// The seal of the last minutes rests on the disks of every group but one, as if that had been down.
+func TestASealStandsWhenAGroupThatMissedItIsBack(t *testing.T) {
+	recordertest.InVirtualTime(t, func(t *testing.T) {
+		s := newStrained(t, false)
+		c, sealed := s.open(t), seal.Stretches{{From: s.began + 1, To: s.manifest.Stored["h0"]}}
+		for _, group := range s.Dial(config.RoleRecorder).Groups() {
+			if group.Name != "g1" {
+				must.Do(t, group.Put(t.Context(), client.Note(client.TopicSealed, sealed[0].To, encodeSeals(sealed, sealed, nil))))
+			}
+		}
+		if spans := must.Get(c.PromptSpans(t.Context(), time.Hour)); spans[0].State != seal.Sealed || spans[0].To != sealed[0].To {
+			t.Errorf("the spans are %v", statesOf(spans))
+		}
+		stop := s.plan(t, func(string) bool { return false })
+		time.Sleep(2 * time.Minute)
+		stop()
+		span := s.plannedTime(c)
+		if doubted := must.Get(c.look(t.Context())).allDoubted().Within(span.From, span.To); len(doubted) > 0 {
+			t.Errorf("once it is planned, %v is still in doubt", doubted)
+		}
+	})
+}

@@ -166,7 +166,8 @@ func (p *Planner) plan(ctx context.Context, c *Catalog, v *view, own *client.Clu
 		return err
 	}
 	h := &head{Stretch: span, Blocks: s.blocks, Reach: span.To + slack.Microseconds(), RunUp: c.runUp(v, span.From)}
-	if found := h.Blocks.Sealed(h.From, h.To).Without(v.sealed); len(found) > 0 {
+	// A group that was away when a seal was stored is doubted until it is given that seal as one that rests on its disks.
+	if found := h.Blocks.Sealed(h.From, h.To).Without(v.sealed.Without(v.allDoubted())); len(found) > 0 {
 		v.addSeals(found)
 		if err := c.putSeals(ctx, v); err != nil {
 			return err

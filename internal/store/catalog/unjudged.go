@@ -62,13 +62,11 @@ func (c *Catalog) storedSpans(ctx context.Context, v *view, from, to int64) ([]s
 	if len(rest) > 0 {
 		reach, cancel := context.WithTimeout(ctx, 2*reachTimeout)
 		defer cancel()
-		heads, _ := c.standingHeads(reach, v, seal.Stretch{From: rest[0].From, To: rest[len(rest)-1].To}) // without them, more is open
+		heads, _ := c.standingHeads(reach, v, seal.Stretch{From: rest[0].From, To: rest[len(rest)-1].To}) // without them, more is open; what they call sealed has a stored seal
 		for _, h := range heads {
-			for _, s := range rest.Within(h.From, h.To).Without(v.allDoubted()) {
+			for _, s := range rest.Within(h.From, h.To) {
 				for _, judged := range h.Blocks.Spans(s.From, s.To) {
-					if judged.State != seal.Sealed { // nobody is told of a seal that is not stored
-						spans, rest = append(spans, judged), rest.Without(seal.Stretches{{From: judged.From, To: judged.To}})
-					}
+					spans, rest = append(spans, judged), rest.Without(seal.Stretches{{From: judged.From, To: judged.To}})
 				}
 			}
 		}
@@ -77,7 +75,7 @@ func (c *Catalog) storedSpans(ctx context.Context, v *view, from, to int64) ([]s
 }
 
 // judgePassedOver divides as much as it can in judgingTimeout of the time that the recorders have had long enough to judge, latest first.
-// They store no plan of an epoch that may yet change, nor of one that is very old.
+// They store no plan of an epoch that may yet change, nor of one that is very old. Time with a seal that is in doubt does not wait for them.
 func (c *Catalog) judgePassedOver(ctx context.Context, v view, times seal.Stretches) (spans []seal.Span, rest seal.Stretches) {
 	settled := v.now
 	for i, m := range v.manifests {
@@ -88,7 +86,8 @@ func (c *Catalog) judgePassedOver(ctx context.Context, v view, times seal.Stretc
 	v.manifests, v.failures = slices.Clone(v.manifests), slices.Clone(v.failures) // a listing that runs out of time strikes them out
 	ctx, cancel := context.WithTimeout(ctx, judgingTimeout)
 	defer cancel()
-	for _, s := range slices.Backward(times.Within(0, settled-(judgesPerEpoch+1)*c.settings.CheckpointEvery.Microseconds())) {
+	recent := seal.Stretches{{From: settled - (judgesPerEpoch+1)*c.settings.CheckpointEvery.Microseconds() + 1, To: v.now}}
+	for _, s := range slices.Backward(times.Without(recent.Without(v.sealed))) {
 		judged, err := c.spans(ctx, &v, s.From, s.To)
 		if err != nil {
 			break
