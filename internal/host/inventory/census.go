@@ -15,6 +15,8 @@ import (
 type Census struct {
 	Through   int64
 	Unawaited []format.MissingLife `json:",omitempty"`
+	// Unwatched has the times in which another life may have come and gone on such a host.
+	Unwatched []format.MissingLife `json:",omitempty"`
 }
 
 // WithCensus returns a source that is no further on than a cluster's census. Latest returns that, and the fleet's time.
@@ -37,6 +39,9 @@ func (c counted) List(since time.Time) Listing {
 			Name: m.Name, Service: m.Service, Host: m.Host, Start: clock.Time(m.From), End: clock.Time(m.To),
 			Unrecordable: m.Cause, Holds: func(Process) Match { return Other },
 		})
+	}
+	for _, m := range census.Unwatched {
+		listing.Unwatched = append(listing.Unwatched, Period{From: clock.Time(m.From), To: clock.Time(m.To)})
 	}
 	return listing
 }

@@ -23,7 +23,7 @@ func (r Roster) IsDeclared(host string) bool {
 func (r Roster) Declare(host string, addresses []netip.Prefix, now int64) Roster {
 	var news Roster
 	latest, known := r.Latest(host)
-	since := max(now, r.Through, latest.Until, r.lastRemoval(host)) + 1
+	since := max(now, r.Through, latest.Until, r.LastRemoval(host)) + 1
 	if !known || len(r.RemovalsOf(latest)) > 0 {
 		news.Members = []Member{{Host: host, Since: since, Until: since, Declared: true}}
 	}

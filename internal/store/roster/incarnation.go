@@ -143,7 +143,7 @@ func (r Roster) EndUnknown(host string, ids []uint64, now int64) Roster {
 // Knows reports whether a host is on the roster, or has been.
 func (r Roster) Knows(host string) bool {
 	_, known := r.Latest(host)
-	return known || r.lastRemoval(host) != 0
+	return known || r.LastRemoval(host) != 0
 }
 
 // Current reports whether the incarnation is neither fenced nor ended.

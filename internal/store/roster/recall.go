@@ -41,7 +41,7 @@ func (r Roster) Lost(m Membership) bool {
 		return r.IsWhole() && !r.Knows(m.Host)
 	}
 	latest, _ := r.Latest(m.Host)
-	return m.Since > latest.Since && !r.HasForgotten(m.Since) && m.Since > r.lastRemoval(m.Host) && !r.Awaits(m.Host)
+	return m.Since > latest.Since && !r.HasForgotten(m.Since) && m.Since > r.LastRemoval(m.Host) && !r.Awaits(m.Host)
 }
 
 // mostDepartures bounds the hosts in an Outline that have left or were removed.

@@ -58,8 +58,8 @@ func (r Roster) left(m Member) bool {
 	return slices.ContainsFunc(r.RemovalsOf(m), func(removal Removal) bool { return removal.Left && !removal.Void })
 }
 
-// lastRemoval returns the After of a host's latest removal, or 0.
-func (r Roster) lastRemoval(host string) int64 {
+// LastRemoval returns the After of a host's latest removal, or 0.
+func (r Roster) LastRemoval(host string) int64 {
 	for _, removal := range slices.Backward(r.Removals) {
 		if removal.Host == host {
 			return removal.After

@@ -80,7 +80,7 @@ func (r Roster) Join(host string, now int64) Roster {
 	if known && latest.Until == 0 {
 		return r
 	}
-	return r.Merge(Roster{Members: []Member{{Host: host, Since: max(now, r.Through, latest.Until, r.lastRemoval(host)) + 1}}})
+	return r.Merge(Roster{Members: []Member{{Host: host, Since: max(now, r.Through, latest.Until, r.LastRemoval(host)) + 1}}})
 }
 
 // Close promises that no host will join at or before a time.

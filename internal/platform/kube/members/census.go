@@ -22,6 +22,8 @@ const (
 	censusReach = time.Hour
 	// mostUnawaited keeps a census within the size of a notice. Beyond that the lives go as one, with no name.
 	mostUnawaited = 64
+	// overlap is how long a controller that has missed some time leaves the agents to state it by another's census.
+	overlap = 3 * time.Second
 
 	causeUnawaited = "its pod is labelled, and ran before its node was on the roster"
 )
@@ -30,7 +32,8 @@ const (
 func (k *Keeper) takeCensus(ctx context.Context, through time.Time, nodes []api.Node, labelled []api.Pod) error {
 	k.history.Update(labelled, time.Now(), time.Now().Add(-censusReach))
 	r, err := k.declareNodes(ctx, nodes, labelled)
-	if err != nil || through.IsZero() {
+	k.missed = slices.DeleteFunc(k.missed, func(g api.Gap) bool { return time.Since(g.To) > censusReach })
+	if err != nil || through.IsZero() || len(k.missed) > 0 && through.Before(k.missed[len(k.missed)-1].To.Add(overlap)) {
 		return err
 	}
 	now, err := k.Roster.AgreedNow(ctx)
@@ -38,7 +41,11 @@ func (k *Keeper) takeCensus(ctx context.Context, through time.Time, nodes []api.
 		return err
 	}
 	clock := inventory.Clock{Wall: time.Now(), Fleet: now}
-	value, err := json.Marshal(inventory.Census{Through: clock.Instant(through), Unawaited: unawaited(k.history.Lives(), r, clock)})
+	census := inventory.Census{Through: clock.Instant(through), Unawaited: unawaited(k.history.Lives(), r, clock)}
+	for _, g := range k.missed {
+		census.Unwatched = append(census.Unwatched, format.MissingLife{From: max(1, clock.Instant(g.From)), To: clock.Instant(g.To)})
+	}
+	value, err := json.Marshal(census)
 	if err != nil {
 		return err
 	}
@@ -46,10 +53,15 @@ func (k *Keeper) takeCensus(ctx context.Context, through time.Time, nodes []api.
 }
 
 // unawaited returns the times in which lives ran on a node before the roster came to await it. A node that the roster
-// still does not await is not ready, and is taken to be dead.
+// still does not await has no labelled pod left, or is not ready. It is then taken to have died when it was removed, unless it has reported an end since.
 func unawaited(lives []inventory.Life, r roster.Roster, clock inventory.Clock) (missing []format.MissingLife) {
 	for _, life := range lives {
 		after, since := r.Unawaited(life.Host)
+		if since == 0 && !life.End.IsZero() {
+			if after = r.LastRemoval(life.Host); after == 0 || !life.Stopping {
+				since = clock.Instant(life.End.Add(-time.Second)) // its end is rounded up
+			}
+		}
 		m := format.MissingLife{Name: life.Name, Service: life.Service, Host: life.Host, To: since, Cause: causeUnawaited}
 		m.From = max(after+1, clock.Instant(life.Start.Add(time.Second))) // its start is rounded down
 		if !life.End.IsZero() {

@@ -23,6 +23,33 @@ func (m *memoryRoster) Post(_ context.Context, notices ...*storeapi.Notice) erro
 	return json.Unmarshal(notices[0].Value, &m.census)
 }
 
+func TestACensusNamesAJobThatEndedOnANewNodeAndTheTimeThatNobodyWatched(t *testing.T) {
+	k, m := newKeeper(t)
+	now := time.Now()
+	k.history, k.missed, m.now = node.History{}, []api.Gap{{To: now.Add(-time.Second)}}, now.UnixMicro()
+	n := create[api.Node](t, k, nodesPath, `{"metadata": {"name": "n"}, "status": {"conditions": [{"type": "Ready", "status": "True"}]}}`)
+	job := apitest.Parse[api.Pod](fmt.Sprintf(`{"metadata": {"name": "billing", "namespace": "shop", "labels": {"reprise.dev/record": "true"}},
+		"spec": {"nodeName": "n", "containers": [{"name": "main"}]},
+		"status": {"phase": "Succeeded", "containerStatuses": [{"name": "main", "state": {"terminated": {"startedAt": %q, "finishedAt": %q}}}]}}`,
+		now.Add(-time.Minute).Format(time.RFC3339), now.Add(-time.Minute/2).Format(time.RFC3339)))
+	if must.Do(t, k.takeCensus(t.Context(), now, []api.Node{n}, []api.Pod{job})); m.census.Through != 0 {
+		t.Error("the agents had no time to go by another controller's census")
+	}
+	must.Do(t, k.takeCensus(t.Context(), now.Add(overlap), []api.Node{n}, []api.Pod{job}))
+	if got := m.census.Unawaited; len(got) != 1 || got[0].Name != "billing.shop" || got[0].To-got[0].From < 28_000_000 {
+		t.Errorf("these are missing: %+v", got)
+	}
+	listing := inventory.WithCensus(inventory.Announced("self"), func() (inventory.Census, int64) { return m.census, time.Now().UnixMicro() }).List(now)
+	if len(listing.Unwatched) != 1 || listing.Unwatched[0].From.After(now.Add(-time.Hour)) {
+		t.Errorf("an agent's listing is %+v", listing)
+	}
+
+	m.roster = roster.Roster{}.Join("n", now.Add(-time.Hour).UnixMicro()).Remove("n", now.Add(-time.Second*20).UnixMicro(), true)
+	if must.Do(t, k.takeCensus(t.Context(), now.Add(overlap), []api.Node{n}, []api.Pod{job})); len(m.census.Unawaited) > 0 {
+		t.Errorf("on a node that left afterwards, these are missing: %+v", m.census.Unawaited)
+	}
+}
+
 func TestACensusNamesThePodsThatRanBeforeTheirNodeWasAwaited(t *testing.T) {
 	now := time.Now()
 	ago := func(minutes int) int64 { return now.Add(-time.Duration(minutes) * time.Minute).UnixMicro() }

@@ -43,6 +43,7 @@ type Keeper struct {
 	Log          *slog.Logger
 
 	history node.History // of the labelled pods
+	missed  []api.Gap    // the times of which it has no history, in order
 	asked   time.Time    // when UnknownPeers was last called
 }
 
@@ -51,7 +52,7 @@ const every = time.Second
 // Run returns once ctx has ended.
 func (k *Keeper) Run(ctx context.Context) {
 	nodes := api.Watch[api.Node](ctx, k.API, nodesPath, nil, k.Log)
-	pods := api.Watch[api.Pod](ctx, k.API, "/api/v1/pods", url.Values{"labelSelector": {kube.Labelled}}, k.Log)
+	pods := api.Resume[api.Pod](ctx, k.API, "/api/v1/pods", url.Values{"labelSelector": {kube.Labelled}}, "", k.Log)
 	pods.Probe(ctx, k.Log) // the census bounds every agent's statements
 	services := api.Watch[api.Service](ctx, k.API, "/api/v1/services", nil, k.Log)
 	endpoints := api.Watch[api.EndpointSlice](ctx, k.API, "/apis/discovery.k8s.io/v1/endpointslices", nil, k.Log)
@@ -64,11 +65,14 @@ func (k *Keeper) Run(ctx context.Context) {
 	}
 	k.history = node.History{}
 	census := func() error {
-		through := pods.Current() // before they are read
-		if current := nodes.Current(); current.Before(through) {
+		reading := pods.Read()
+		through := reading.Through
+		if current := nodes.Current(); current.Before(through) { // before they are read
 			through = current
 		}
-		return k.takeCensus(ctx, through, nodes.All(), pods.All())
+		k.history.Recall(reading.Past)
+		k.missed = append(k.missed, reading.Missed...)
+		return k.takeCensus(ctx, through, nodes.All(), reading.Current)
 	}
 	// A removal takes seconds, and a new cluster has many names. Neither may hold up a declaration.
 	var loops sync.WaitGroup
