@@ -37,6 +37,7 @@ func TestScratchRerunsAgreeWithLiveDelays(t *testing.T) {
 	})
 	defer stop()
 	f.warmUp(pairs)
+	f.tool("redis-cli", "-h", f.host, "-a", "secret", "save") // a snapshot must be of the window's beginning
 	began := time.Now()
 	time.Sleep(2 * f.pause) // so that the transactions which are open at the first checkpoint are over
 	f.stagePairs(pairs)

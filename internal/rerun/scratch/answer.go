@@ -279,7 +279,7 @@ func (x *exchange) finish(a engine.Answer) {
 		x.spoil(x.Subjects, guess)
 	}
 	if guess == nil && !unseen {
-		guess = cmp.Or(x.doubtSettings(), x.doubtUnrecorded(stands), x.doubtRoom(a), x.doubtSkew(a))
+		guess = cmp.Or(x.doubtUntimed(stands && onTime), x.doubtSettings(), x.doubtUnrecorded(stands), x.doubtRoom(a), x.doubtSkew(a))
 		reply.Condition, reply.MayTimeOut = x.condition(stands), x.mayTimeOut()
 	}
 	if guess == nil && !stands && a.OtherOrder != nil {

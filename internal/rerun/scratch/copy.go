@@ -186,7 +186,9 @@ func (cl *client) Leave(seq uint64, now int64) {
 		}
 	}
 	for _, r := range past {
-		cl.unsent = cl.unsent[len(r.Bytes):]
+		if !r.Inferred {
+			cl.unsent = cl.unsent[len(r.Bytes):]
+		}
 	}
 	if !encrypted && !cl.conn.IsOlderThanLog() {
 		cl.resumed = nil

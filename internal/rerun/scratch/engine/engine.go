@@ -31,6 +31,13 @@ type Monitored interface {
 	IsMonitor(request []byte) bool
 }
 
+// Waiting is an Engine whose clients wait for data, and so may be doing that at their checkpoints.
+type Waiting interface {
+	// Awaited returns the request that an answer was to, though the log began some µs after its sending, or nil if that is not known. Later are
+	// the requests that its process has made since. If the answer says that the time ran out, timeout is that time; otherwise it is 0.
+	Awaited(answer []byte, waited int64, later [][]byte) (request []byte, timeout int64)
+}
+
 // An Image is a restored store, which never changes. It is safe for concurrent use.
 type Image interface {
 	State() *State
@@ -234,6 +241,8 @@ type Request struct {
 	Answered, Finished int64  // when the first and the last bytes of the answer were read
 	Reads              []Read // those whose last byte is in the answer
 	Restored           bool   // the image holds its effect already
+	// Inferred says that it was sent before the log began; see Waiting. IsUntimed says that Sent is then only the latest time for that.
+	Inferred, IsUntimed bool
 	// Follows, if set, is the request that the answers show to have taken effect just before it.
 	Follows *Request
 	// StandsFor is set if its connection OnlyCounts. It is the recorded request, or one that was near.
@@ -280,6 +289,7 @@ type Meaning struct {
 	Claims      bool // it asks for a lock that outlasts transactions
 	FreesAll    bool // it frees every such lock of its connection
 	Excludes    bool // it may lock whole tables, and so wait for their readers
+	Blocks      bool // it may wait for data, so its latency says nothing of the store
 	Repeatable  bool // making it twice does no harm
 	Late        bool // it takes effect just before its answer, as a commit does once it is on disk
 	Racy        bool // it reads, writes and commits with no lock, so another request may come between those

@@ -90,6 +90,7 @@ func (d *decoder) decode(r *engine.Request) {
 	r.Statement, r.Text = name, stores.Quote(strings.Join(args, " "))
 	command, err := d.image.describe(args)
 	detail.keys, detail.blocks, detail.writes = command.keys, command.blocks, command.writes
+	r.Blocks = command.blocks
 	for _, key := range command.keys {
 		r.Subjects = append(r.Subjects, subjectOf(d.database, key))
 	}

@@ -154,7 +154,7 @@ func (s *session) connect() (err error) {
 }
 
 // Send is for engine.Session. The copy has no password, and lets everyone in.
-func (s *session) Send(r *engine.Request, _ engine.Likeness) (engine.Answer, error) {
+func (s *session) Send(r *engine.Request, like engine.Likeness) (engine.Answer, error) {
 	if r.Conn.OnlyCounts {
 		return s.server.count(r)
 	}
@@ -178,6 +178,8 @@ func (s *session) Send(r *engine.Request, _ engine.Likeness) (engine.Answer, err
 			return engine.Answer{}, err
 		}
 		forced = string(size.Text) == "1"
+	case detailOf(r).blocks && like.Twin != nil:
+		request = waitingAsLongAs(like.Twin, request)
 	}
 	if err := s.server.measure(r, false); err != nil {
 		return engine.Answer{}, err
@@ -192,7 +194,7 @@ func (s *session) Send(r *engine.Request, _ engine.Likeness) (engine.Answer, err
 		s.server.defined[subject] = true
 	}
 	s.keys, s.alarm, s.mayBlock = r.Subjects, 0, detailOf(r).blocks
-	if timeout := blockingTimeout(detailOf(r).args); timeout > 0 {
+	if timeout := blockingTimeout(arguments(request)); timeout > 0 {
 		s.alarm = s.server.clock.Now + (timeout + time.Millisecond).Microseconds()
 	}
 	answer, err := s.Poll(false)
@@ -206,20 +208,6 @@ func (s *session) Send(r *engine.Request, _ engine.Likeness) (engine.Answer, err
 		answer.Guess = "the copy says: " + string(parse(answer.Bytes).Text)
 	}
 	return answer, err
-}
-
-// blockingTimeout is how long a command may block, or 0 if it may for ever or does not.
-func blockingTimeout(args []string) time.Duration {
-	text := args[len(args)-1] + "s"
-	block := slices.IndexFunc(args[:len(args)-1], func(arg string) bool { return strings.EqualFold(arg, "block") })
-	switch {
-	case strings.HasPrefix(args[0], "xread") && block > 0:
-		text = args[block+1] + "ms"
-	case strings.HasSuffix(args[0], "mpop") && len(args) > 1:
-		text = args[1] + "s"
-	}
-	timeout, _ := time.ParseDuration(text) // the server refuses what is not a number
-	return timeout
 }
 
 var blockedFlag = regexp.MustCompile(` flags=\w*b`)
