@@ -373,12 +373,13 @@ func (s *silence) anotherVictim() *objection {
 		return nil
 	}
 	timeless := func(found symptom) string { return times.ReplaceAllString(found.text, "") }
-	for _, found := range s.changed.unrelated {
-		names := s.changed.namesIn(found)
-		isRecorded := func(was symptom) bool {
-			return timeless(was) == timeless(found) || len(names) > 0 && slices.Equal(s.recorded.namesIn(was), names)
-		}
-		if slices.ContainsFunc(s.recorded.unrelated, isRecorded) {
+	texts, named := map[string]bool{}, map[string]bool{} // of the recorded matches
+	for i, names := range s.recorded.namesIn(s.recorded.unrelated...) {
+		texts[timeless(s.recorded.unrelated[i])], named[strings.Join(names, " ")] = true, len(names) > 0
+	}
+	for i, names := range s.changed.namesIn(s.changed.unrelated...) {
+		found := s.changed.unrelated[i]
+		if texts[timeless(found)] || named[strings.Join(names, " ")] {
 			continue
 		}
 		starts, err := s.is.trace(s.is.at(found.Segment.Process, found.Record.Seq))

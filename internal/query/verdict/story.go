@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -123,34 +122,6 @@ func (r *run) findRivals(story *Story, chains map[*step][]*step) error {
 		story.Rivals = append(story.Rivals, Step{Event: e, Starts: []format.EventID{e.ID}})
 	}
 	return nil
-}
-
-// subjectOf returns the word of a symptom that best names its story, or "". Of several ids, such as a seat and the two orders that took it, it is the one in the most requests.
-func (r *run) subjectOf(s symptom) string { return cmp.Or(r.namesIn(s)...) }
-
-// namesIn returns the ids in a symptom that requests hold too, the commonest first. It leaves out those that are in much of the traffic.
-func (r *run) namesIn(s symptom) (names []string) {
-	const longestStory = 64 // ends of requests
-	holders := map[string]int{}
-	for _, candidate := range word.FindAllString(times.ReplaceAllString(s.text, ""), -1) {
-		candidate = strings.Trim(candidate, ".-")
-		if len(candidate) < 3 || !strings.ContainsAny(candidate, "0123456789") || holders[candidate] > 0 {
-			continue
-		}
-		isPart := false // of a longer id, as order-1 is of order-10
-		longer := regexp.MustCompile(regexp.QuoteMeta(candidate) + `\d`)
-		for _, said := range r.requests {
-			if strings.Contains(said, candidate) {
-				holders[candidate]++
-				isPart = isPart || longer.MatchString(said)
-			}
-		}
-		if n := holders[candidate]; !isPart && n > 0 && n <= longestStory {
-			names = append(names, candidate)
-		}
-	}
-	slices.SortStableFunc(names, func(a, b string) int { return holders[b] - holders[a] })
-	return names
 }
 
 // owner is the request or the background timer whose work a step is part of, within its process.
