@@ -25,12 +25,12 @@ func TestOnlyARetryOfAnotherRequestsCallMayGoNowhere(t *testing.T) {
 	for name, c := range map[string]struct {
 		isStorys, isAnswered, wakesOther bool
 		starter                          uint64
-		digest                           uint32
+		says                             string
 		harmless                         bool
 	}{
 		"a retry":                        {starter: request, harmless: true},
 		"the story's retry":              {starter: request, isStorys: true},
-		"a call with other bytes":        {starter: request, digest: 1},
+		"a call with other bytes":        {starter: request, says: "more"},
 		"a sweep's call with the same":   {},
 		"a poll that has had its answer": {starter: request, isAnswered: true},
 		"a retry beside a sweep":         {starter: request, wakesOther: true},
@@ -38,20 +38,21 @@ func TestOnlyARetryOfAnotherRequestsCallMayGoNowhere(t *testing.T) {
 		p := &window.Process{Process: format.Process{ID: 1}}
 		l := &logReader{
 			timeline: &timeline{steps: map[format.ProcessID][]*step{}}, process: p, open: map[callKey]*call{},
-			tracer: starters{first: request, second: c.starter}, attempts: map[attemptKey]*call{},
+			tracer: starters{first: request, second: c.starter}, attempts: map[attemptKey]*call{}, requests: map[format.EventID]string{},
 		}
-		send := func(seq uint64, digest uint32) {
-			l.message(&abi.Record{Kind: abi.Send, Seq: seq, FD: 4, Stream: seq << 32, Digest: digest, Data: []byte("/Post")}, inspect.Send)
+		send := func(seq uint64, says string) {
+			l.requests[p.Event(seq)] = "entry" + says
+			l.message(&abi.Record{Kind: abi.Send, Seq: seq, FD: 4, Stream: seq << 32, Data: []byte("/Post")}, inspect.Send)
 		}
 		l.message(&abi.Record{Kind: abi.Deliver, Seq: request, FD: 3, Data: []byte("/Book")}, inspect.Deliver)
-		send(first, 0)
+		send(first, "")
 		if c.isAnswered {
 			l.message(&abi.Record{Kind: abi.Deliver, Seq: first + 1, FD: 4, Stream: first << 32, Flags: abi.Reply}, inspect.Deliver)
 		}
 		l.input = l.add(&abi.Record{Seq: wakeUp}, timer, nil)
-		send(second, c.digest)
+		send(second, c.says)
 		if c.wakesOther {
-			send(other, 2)
+			send(other, "else")
 		}
 		work := newWorkSet(&run{timeline: l.timeline})
 		delivery := l.at(p, request)

@@ -108,7 +108,6 @@ type Delivery struct {
 	Seq, Peer uint64
 	Time      int64
 	Method    uint32 // a checksum
-	Digest    uint32 // of its bytes
 	Origin    int64  // what the random numbers of its handler follow from
 }
 

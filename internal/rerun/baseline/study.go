@@ -188,7 +188,7 @@ func (st *lifeScan) read(r *abi.Record) {
 		st.poll(r)
 	case abi.Send, abi.Deliver:
 		if r.Kind == abi.Deliver && r.Time >= st.change && r.Time <= st.until {
-			st.Deliveries = append(st.Deliveries, Delivery{PlaceOf(r, st.open[r.FD]), r.Seq, r.Peer, r.Time, crc32.ChecksumIEEE(r.Data), r.Digest, cmp.Or(r.Result, int64(r.Seq))})
+			st.Deliveries = append(st.Deliveries, Delivery{PlaceOf(r, st.open[r.FD]), r.Seq, r.Peer, r.Time, crc32.ChecksumIEEE(r.Data), cmp.Or(r.Result, int64(r.Seq))})
 		}
 		const http1 = 1 << 31 // and even; see package rpc
 		if stream := r.Stream >> 32; r.FD >= 0 && (stream&http1 == 0 || stream%2 == 1) {

@@ -16,7 +16,7 @@ import (
 // Some requests come on one kept connection. In the rerun they come in another order, each in another's place, and with another reading of the clock.
 func TestADelayAndRandomNumbersGoToTheRequestWithTheirBytes(t *testing.T) {
 	const requests, conn, peer, method, clock = 6, 77, 9, "POST /buy", 1_800_000_000_000_000
-	for seed := range uint64(100) {
+	for seed := range uint64(200) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		recordOf := func(place int) abi.Record {
 			at := int64(place+1) * 100 * ms
@@ -41,7 +41,10 @@ func TestADelayAndRandomNumbersGoToTheRequestWithTheirBytes(t *testing.T) {
 			recorded.Pass(&r, head)
 			life.Deliveries = append(life.Deliveries, baseline.Delivery{Place: baseline.PlaceOf(&r, nil), Seq: seq, Peer: peer, Time: r.Time, Method: crc32.ChecksumIEEE(r.Data), Origin: int64(seq)})
 		}
-		_, ps := changed(life)
+		w, ps := changed(life)
+		if seed >= 100 { // a story alone
+			w.Scope = Scope{}
+		}
 		p, late := ps[0], rng.IntN(requests)
 		p.leftLog, p.delays = true, []Delay{{Record: abi.Record{Kind: abi.Deliver, Seq: uint64(late + 1)}, By: time.Second}}
 		for place, id := range append(rng.Perm(requests), 0) { // the last is a retry

@@ -1,7 +1,6 @@
 package simkernel
 
 import (
-	"bytes"
 	"cmp"
 	"hash/crc32"
 	"maps"
@@ -168,7 +167,7 @@ const HeldBack = "held back, since it is not of the story"
 // A twin is the recorded delivery that one in the rerun stands for.
 type twin struct {
 	*baseline.Delivery      // or nil
-	certain            bool // it has the same bytes, or the same place among an outside client's
+	certain            bool // its content does not tell it apart, or it has the same place among an outside client's
 }
 
 func (p *process) admits(t twin) bool { return t.Delivery != nil && p.world.Scope[p.eventID(t.Seq)] }
@@ -183,19 +182,25 @@ func (p *process) twinOf(r *abi.Record) twin {
 	if known {
 		return best
 	}
+	var content baseline.Content
 	q, _ := p.actor.Question() // an error shows again at the next event
-	named := q != nil && p.world.Story != "" && bytes.Contains(q.Input(1), []byte(p.world.Story))
+	if q != nil && p.Contents != nil {
+		content = p.contents.Of(r, q.Input(1))
+	}
+	named := content.OfStory || q != nil && p.world.holdsStory(q.Input(1))
 	distance := func(d *baseline.Delivery) int64 { return max(d.Time-r.Time, r.Time-d.Time) }
 	method, bestRank := crc32.ChecksumIEEE(r.Data), 0
-	for i := range p.Deliveries {
-		d := &p.Deliveries[i]
-		if d.Method != method || d.Reply != place.Reply || d.Peer != r.Peer || d.Seq < p.leftAt || p.claimed[d.Seq] {
+	isRecorded := len(p.alike(likeness{method, place.Reply, content})) > 0
+	for _, d := range p.alike(likeness{method: method, reply: place.Reply}) {
+		if d.Peer != r.Peer || p.claimed[d.Seq] {
 			continue
 		}
-		placed, same, admitted := d == inPlace && r.Peer == 0, d.Digest == r.Digest, p.world.Scope[p.eventID(d.Seq)]
-		rank := rankOf(placed, same, admitted && named, distance(d) <= near, admitted && d.Time <= r.Time+near)
+		was := p.Contents[d.Seq]
+		placed, same, admitted := d == inPlace && r.Peer == 0, was == content, p.world.Scope[p.eventID(d.Seq)]
+		mayBe := same || content.Sum == 0 || !isRecorded && (content.OfStory || !was.OfStory)
+		rank := rankOf(placed, same, mayBe, admitted && named, distance(d) <= near, admitted && d.Time <= r.Time+near)
 		if rank > bestRank || rank == bestRank && rank > 0 && distance(d) < distance(best.Delivery) {
-			best, bestRank = twin{d, placed || same}, rank
+			best, bestRank = twin{d, placed || mayBe}, rank
 		}
 	}
 	if best.certain || named && best.Delivery != nil { // another request's retry must not take the twin of one that is late
