@@ -18,7 +18,6 @@ import (
 	"reprise.dev/reprise/internal/query/scope"
 	"reprise.dev/reprise/internal/query/verdict"
 	"reprise.dev/reprise/internal/replay"
-	"reprise.dev/reprise/internal/replay/sandbox"
 	"reprise.dev/reprise/internal/rerun"
 	"reprise.dev/reprise/internal/rerun/scratch"
 	"reprise.dev/reprise/internal/steps"
@@ -48,18 +47,17 @@ type storyOrder struct {
 type storyAnswer struct {
 	Printed []byte
 	Verdict verdict.Verdict
-	// Failure is set if there is no answer. The cause may be the worker's own, such as a server that it lacks.
-	Failure  string
-	TooLarge *scope.TooLarge // may be that failure
 }
 
 var storyTask = task.Define("cli.story", func(ctx context.Context, env *task.Env, order storyOrder) (storyAnswer, error) {
 	storiesRunning.Add(1)
 	defer storiesRunning.Add(-1)
 	answer, err := answerStory(ctx, env, order)
-	if err != nil && ctx.Err() == nil && !task.FailureOf(err).Unfit {
-		tooLarge, _ := errors.AsType[*scope.TooLarge](err)
-		return storyAnswer{Failure: err.Error(), TooLarge: tooLarge}, nil
+	if tooLarge, ok := errors.AsType[*scope.TooLarge](err); ok && !tooLarge.OfStory {
+		err = fmt.Errorf("%w; --traffic story gives the verdict of the story alone", err)
+	}
+	if err != nil && ctx.Err() == nil { // the cause may be the worker's own, such as a server that it lacks, so another tries
+		return answer, failureOf(err)
 	}
 	return answer, err
 })
@@ -129,13 +127,6 @@ func (a *app) askWorker(ctx context.Context, stub *window.Window, f *rerunFlags)
 	})
 	if err != nil {
 		return nil, err
-	}
-	if answer.TooLarge != nil && answer.TooLarge.Need > sandbox.FreeMemory() {
-		return nil, fmt.Errorf("on a worker: %s; --traffic story gives the verdict of the story alone", printable(answer.Failure))
-	}
-	if answer.Failure != "" {
-		fmt.Fprintf(l.stderr, "The reruns are made here, since a worker could not make them: %s\n", printable(answer.Failure))
-		return nil, nil
 	}
 	if f.dir != "" {
 		if err := window.Receive(archive, filepath.Join(l.dir, "received"), f.dir); err != nil {
