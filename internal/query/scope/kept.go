@@ -63,10 +63,13 @@ func (s *Scope) windowOf(ctx context.Context, chosen rerun.Selection, others []*
 		return w, nil
 	}
 	fetching := steps.Begin(ctx, "fetching and ordering %d processes", len(chosen.Processes))
-	fetched, err := s.Fetch(ctx, chosen.Segments(s.Plan))
+	fetched, isHeld, err := s.fetch(ctx, chosen.Segments(s.Plan))
 	fetching.End()
 	if err != nil {
 		return nil, err
+	}
+	if isHeld { // a later command may fetch what this one could not
+		dir = filepath.Join(folder, nameOf(chosen, fetched.Hash))
 	}
 	defer steps.Begin(ctx, "replaying %d processes up to the story", len(chosen.Processes)).End()
 	draft, err := os.MkdirTemp(folder, "draft-")

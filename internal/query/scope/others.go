@@ -87,7 +87,7 @@ func (s *Scope) readStatements(ctx context.Context, theirs rerun.Selection, span
 		return all, nil
 	}
 	defer steps.Begin(ctx, "fetching and replaying %d segments of the stores' other clients", len(segments)).End()
-	w, err := s.Fetch(ctx, segments)
+	w, _, err := s.fetch(ctx, segments)
 	if err != nil {
 		return nil, err
 	}
