@@ -100,7 +100,7 @@ func (a *app) searchForCauses(ctx context.Context, in *inspect.Inspector, f *rer
 func (l *rerunSession) searchWithinBudget(ctx context.Context, predicate verdict.Predicate, f *rerunFlags) (*explain.Explanation, error) {
 	ctx, stop := explain.WithBudget(l.tellingSteps(ctx), f.budget)
 	defer stop()
-	x, err := l.explain(ctx, predicate, f.traffic)
+	x, err := scope.WithinMemory(ctx, func(ctx context.Context) (*explain.Explanation, error) { return l.explain(ctx, predicate, f.traffic) })
 	if err != nil && explain.IsSpent(ctx) {
 		return explain.NotBegun(ctx, predicate), nil
 	}

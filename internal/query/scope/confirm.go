@@ -7,7 +7,6 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/verdict"
-	"reprise.dev/reprise/internal/replay/sandbox"
 	"reprise.dev/reprise/internal/rerun"
 )
 
@@ -46,7 +45,7 @@ func (s *Scope) CanConfirm(change rerun.Change, follow time.Duration) error {
 	if s.whole != nil && s.whole.Window.To >= until {
 		return nil
 	}
-	return fit(s.Plan, s.everything(until), sandbox.FreeMemory())
+	return fit(s.Plan, s.everything(until), freeMemory())
 }
 
 // Confirm gives a change its verdict with all the traffic. If follow is 0, it lasts to the window's end.

@@ -83,6 +83,11 @@ func (s *Scope) rerunnerOf(ctx context.Context, of recipe) (*verdict.Rerunner, e
 
 // prepare gets the window and the other clients' statements at once, and then the story and the stores.
 func (s *Scope) prepare(ctx context.Context, of recipe, dir string) (*Prepared, error) {
+	if of.scoped {
+		if err := s.fitStory(of.chosen); err != nil {
+			return nil, err
+		}
+	}
 	early, cancel := context.WithCancel(ctx)
 	var reading, preparing errgroup.Group
 	defer func() {

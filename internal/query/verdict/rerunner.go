@@ -100,7 +100,7 @@ func (r *Rerunner) Lend(like *Rerunner) *Rerunner {
 	lent := *r
 	lent.Output, lent.For, lent.Progress, lent.release = like.Output, like.For, like.Progress, func() {}
 	if r.Scoped {
-		lent.Admit, lent.Lacked = like.Admit, like.Lacked
+		lent.Admit = like.Admit
 	}
 	return &lent
 }
