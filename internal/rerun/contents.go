@@ -17,7 +17,8 @@ func (m *Memo) learnContents(ctx context.Context, w *window.Window, lives []*bas
 		baseline.Contents
 		found map[uint64]baseline.Content
 	}
-	readings, key := map[*window.Segment]*reading{}, fmt.Append(nil, w.Hash, change.Story)
+	from := min(w.From, change.At)
+	readings, key := map[*window.Segment]*reading{}, fmt.Append(nil, w.Hash, change.Story, from)
 	for _, l := range lives {
 		if !l.HasLikeDeliveries() {
 			continue
@@ -37,7 +38,7 @@ func (m *Memo) learnContents(ctx context.Context, w *window.Window, lives []*bas
 			Only: func(s *window.Segment) bool { return readings[s] != nil },
 			Observe: func(s *window.Segment, r *abi.Record, b []byte) error {
 				if of := readings[s]; of != nil {
-					if r.Kind == abi.Deliver {
+					if r.Kind == abi.Deliver && r.Time >= from {
 						of.found[r.Seq] = of.Of(r, b)
 					}
 					of.Pass(r, b)
