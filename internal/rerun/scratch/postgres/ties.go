@@ -33,7 +33,7 @@ type sortable struct {
 // asSortable reports false of a request that is no such read, or is not of a dump.
 func (m *image) asSortable(r *engine.Request) (q sortable, ok bool) {
 	d := detailOf(r)
-	if m.dumped == (engine.Dating{}) || d.statements != 1 || len(r.Subjects) == 0 || d.words[0] != "select" && d.words[0] != "with" {
+	if m.dumped == (engine.Dating{}) || d.statements != 1 || len(r.Subjects) == 0 || r.Random || d.words[0] != "select" && d.words[0] != "with" {
 		return q, false
 	}
 	parts := queryEnd.FindStringSubmatch(d.parse.Query)
