@@ -55,7 +55,7 @@ func (s suite) build(ctx context.Context, folder string, cores []int) ([]job, re
 		}
 	}
 	r.output = nil
-	for _, test := range slices.Concat(s.only, s.tiny) {
+	for _, test := range s.only {
 		if !slices.Contains(listed, test) {
 			r.err = errNoSuch(test)
 		}

@@ -102,6 +102,7 @@ func full() plan {
 			{name: "fleet", tags: root, tiny: []string{
 				"TestAHistoryFetchesOnlyItsStoryWhateverBecomesOfTheCaches", "TestAHistoryOnWorkersIsTheLocalOneAndOutlivesThem",
 				"TestALostHostCostsOnlyThoseThatNeedIt", "TestAnOpenedWindowAnswersAsAPulledOne", "TestSealIsRememberedAcrossACutLink",
+				"TestEveryWayOfAskingGivesOneAnswerThroughTrouble",
 			}},
 			{name: "promises", tags: root, tiny: []string{"TestHarshStorm", "TestLostCluster", "TestQuestions"}},
 			{name: "verdicts", tags: root, tiny: []string{"TestAVerdictIsTheLiveOutcomeOrInconclusive", "TestExplainFindsARaceAndATimeout"}},

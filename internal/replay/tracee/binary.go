@@ -46,7 +46,7 @@ func Load(r io.Reader) (*Binary, error) {
 	if size, copyErr := io.Copy(b.file, io.LimitReader(r, room)); copyErr != nil {
 		err = copyErr
 	} else if size == room {
-		err = fmt.Errorf("a binary is larger than the %d MiB that there is room for", room>>20)
+		err = fmt.Errorf("a binary is larger than the %d MiB that there is room for: %w", room>>20, unix.ENOMEM)
 	} else {
 		err = b.examine()
 	}
