@@ -2,8 +2,10 @@ package instrument
 
 import (
 	"debug/elf"
+	_ "embed"
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -19,7 +21,7 @@ func (t *toolRun) link() error {
 		}
 	}
 	if t.LibraryOnly {
-		return t.exec()
+		return t.linkWithC()
 	}
 	if slices.ContainsFunc(t.args, uncheckedLinks.MatchString) {
 		t.args = slices.Insert(t.args, 1, "-X=runtime.repriseUncheckedLinks=true")
@@ -39,6 +41,40 @@ func (t *toolRun) link() error {
 		return obstacle{Package: t.importPath(), Reason: reason}.report()
 	}
 	return bindGoroutineLocals(t.flag("-o"))
+}
+
+//go:embed filters.c.txt
+var filterWrappers []byte
+
+// linkWithC links a library-only build. If Go's linker hands it to C's, that also wraps the functions by which C code
+// installs a seccomp filter. A toolchain that cannot do so links it as it is.
+func (t *toolRun) linkWithC() error {
+	mode, flags := "exe", ""
+	for i, arg := range t.args {
+		name, value, joined := strings.Cut(strings.TrimLeft(arg, "-"), "=")
+		if !joined && i+1 < len(t.args) {
+			value = t.args[i+1]
+		}
+		switch name {
+		case "buildmode":
+			mode = value
+		case "extldflags":
+			flags = value
+		}
+	}
+	source := filepath.Join(filepath.Dir(t.flag("-o")), "reprise_filters.c")
+	if mode != "exe" && mode != "pie" || strings.Contains(source, "'") || os.WriteFile(source, filterWrappers, 0o600) != nil {
+		return t.exec()
+	}
+	// Go's linker tries flags out on an empty program, and would pass those that begin with -Wl to it.
+	// Debug information would name the temporary folder.
+	flags += " -fPIC -g0 '" + source + "' -Xlinker --wrap=syscall -Xlinker --wrap=prctl -Xlinker --wrap=seccomp_load"
+	printed, err := try(slices.Insert(slices.Clone(t.args), len(t.args)-1, "-extldflags="+flags))
+	if err != nil {
+		return t.exec()
+	}
+	fmt.Fprint(os.Stderr, printed)
+	return nil
 }
 
 // needsLoader returns a reason if a program needs the dynamic loader. Code that the loader brings in makes its own

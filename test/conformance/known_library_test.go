@@ -15,11 +15,11 @@ func TestKnownIssueOutputOfCCodeIsNotRecorded(t *testing.T) {
 	r.hasAllOutput(w, abi.LibraryOnlyCause)
 }
 
-// QT3-own-filter-kills-the-service: to learn of such a filter would take a call, for which it might kill.
-func TestKnownIssueAFilterOfCCodeKillsTheService(t *testing.T) {
+// QT3-own-filter-kills-the-service: no function of the C library is called.
+func TestKnownIssueAFilterOfInlineAssemblyKillsTheService(t *testing.T) {
 	needs.Programs(t)
 	program := portableWithC.path(t)
 	r := record(t, pace{epoch: endless})
-	r.startCommand("filtered", command(t, program, "filtered"))
+	r.startCommand("filtered", command(t, program, "filtered", "inline"))
 	r.wait(0)
 }

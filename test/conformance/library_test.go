@@ -167,6 +167,22 @@ func TestAServiceWhoseCCodeClosesEveryDescriptorGoesOn(t *testing.T) {
 	reprise(t, "replay", r.finish().Dir()).expect(t, 3, "C code closed")
 }
 
+func TestAServiceOutlivesAFilterOfItsCCode(t *testing.T) {
+	t.Parallel()
+	needs.Programs(t)
+	program := portableWithC.path(t)
+	for how, stops := range map[string]bool{"syscall": true, "prctl": true, "harmless": false, "thread": false} {
+		t.Run(how, func(t *testing.T) {
+			r := record(t, pace{epoch: endless})
+			r.startCommand("filtered", command(t, program, "filtered", how))
+			r.wait(0)
+			if holes := r.finish().Holes; len(holes) > 0 != stops || stops && !strings.Contains(holes[0].Cause, "seccomp") {
+				t.Errorf("the holes are %v", holes)
+			}
+		})
+	}
+}
+
 func TestCCodeMayPutAFileInASocketsPlace(t *testing.T) {
 	t.Parallel()
 	needs.Programs(t)

@@ -44,15 +44,34 @@ func (d *driver) syscall(x *exchange) {
 	}
 	noted := ownFilters().Add(f, seat)
 	d.dispatch(x) // the call is made in this turn; see asides
-	switch installed := x.record.Result >= 0; {
-	case !installed && noted:
+	if x.record.Result >= 0 {
+		d.adaptTo(f, noted)
+	} else if noted {
 		ownFilters().RemoveLast()
-	case installed && (!noted || max(f.Worst(neededCalls[:]...), f.Worst(neededSocketCalls[:]...)) == kernel.Fatal || !kernel.CanPoll()):
-		ownFilters().Refused = 1
-	case installed: // these calls have their substitutes
-		d.prints.mayTry = d.prints.mayTry && f.Worst(sysPwritev2) != kernel.Fatal
-		d.poller.coarse = d.poller.coarse || f.Worst(kernel.SysEpollPwait2) == kernel.Fatal
 	}
+}
+
+// foreseeFilter is for one that C code is about to install. The driver goes by it from now on, even if the kernel refuses it.
+func (d *driver) foreseeFilter(f kernel.Filter) {
+	if len(f) == 0 {
+		return
+	}
+	if f.Worst(kernel.SysPoll) == kernel.Fatal {
+		d.awaitPipePolls()
+	}
+	kernel.OwnFilters = port.Filters
+	d.adaptTo(f, ownFilters().Add(f, 0))
+}
+
+// adaptTo is told of a filter that is in force, and whether ownFilters had room for it.
+func (d *driver) adaptTo(f kernel.Filter, noted bool) {
+	if !noted || max(f.Worst(neededCalls[:]...), f.Worst(neededSocketCalls[:]...)) == kernel.Fatal || !kernel.CanPoll() {
+		ownFilters().Refused = 1
+		return
+	}
+	// These calls have their substitutes.
+	d.prints.mayTry = d.prints.mayTry && f.Worst(sysPwritev2) != kernel.Fatal
+	d.poller.coarse = d.poller.coarse || f.Worst(kernel.SysEpollPwait2) == kernel.Fatal
 }
 
 // filterAt reads a struct sock_fprog. A bad pointer gives an empty filter.

@@ -22,6 +22,9 @@ const OpIntact abi.Op = 2102
 // Unjudged is the argument of OpIntact before a seccomp filter that the driver cannot judge. The Result is then 0 too.
 const Unjudged = 1 << 16
 
+// Foreseen is the argument of OpIntact before C code installs a filter. The next is the address of its struct sock_fprog.
+const Foreseen = Unjudged + 1
+
 // InGoMemory reports whether some addresses are known to be usable. The runtime sets it before it starts the driver.
 var InGoMemory func(addr, size uintptr, write bool) bool
 

@@ -53,12 +53,13 @@ var repriseWakeups [shim.MaxWakeups]shim.Wakeup
 // repriseRelay asks the driver for Wakeups whenever it may have some.
 func repriseRelay() {
 	const period = 20e6 // ns
+	defer atomic.Store64(&repriseFilterOfC.process, 0)
 	defer reprisePolls.ended.Store(1)
 	defer repriseReturnDescriptors()
-	for !notetsleepg(&reprisePolls.first, period) && repriseIsIntact() {
+	for !notetsleepg(&reprisePolls.first, period) && repriseRelayGoesOn() {
 		repriseTakeWakeups()
 	}
-	if !repriseIsIntact() {
+	if !repriseRelayGoesOn() {
 		return
 	}
 	control := port.TheControl()
@@ -77,11 +78,18 @@ func repriseRelay() {
 		}
 		if now := nanotime(); now-checked >= period {
 			checked = now
-			if !repriseIsIntact() {
+			if !repriseRelayGoesOn() {
 				return
 			}
 		}
 	}
+}
+
+func repriseRelayGoesOn() bool {
+	if repriseOn {
+		repriseHeedFilter()
+	}
+	return repriseIsIntact()
 }
 
 // repriseTakeWakeups gives the driver a turn, and wakes the goroutines that it names.

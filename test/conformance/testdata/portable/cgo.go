@@ -7,7 +7,7 @@ package main
 void shoutOnAThread(char *text);
 void openFile(void);
 void openSocket(void);
-void forbidPoll(void);
+void installFilter(char *how);
 */
 import "C"
 
@@ -27,7 +27,7 @@ func init() {
 		C.dup2(C.int(zeros.Fd()), C.int(fd))
 		check(zeros.Close())
 	}
-	filterInC = func() { C.forbidPoll() }
+	filterInC = func(how string) { C.installFilter(C.CString(how)) }
 	tidyInC = func() { C.closefrom(3) }
 	openInC = func(what string) {
 		if what == "file" {

@@ -5,6 +5,8 @@
 #include <linux/seccomp.h>
 #include <pthread.h>
 #include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
@@ -33,14 +35,36 @@ void openFile(void) {
 
 void openSocket(void) { socket(AF_INET, SOCK_STREAM, 0); }
 
-void forbidPoll(void) {
+// forbid installs a filter that kills for one call, in the way that is named.
+static void *forbid(void *how) {
 	struct sock_filter code[] = {
 		BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
-		BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_poll, 0, 1),
+		BPF_JUMP(BPF_JMP | BPF_JEQ, strcmp(how, "harmless") ? SYS_poll : SYS_reboot, 0, 1),
 		BPF_STMT(BPF_RET, SECCOMP_RET_KILL_PROCESS),
 		BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW),
 	};
 	struct sock_fprog program = {4, code};
+	long result = SYS_seccomp;
 	prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
-	syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, &program);
+	if (!strcmp(how, "prctl") || !strcmp(how, "thread")) {
+		result = prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program);
+	} else if (!strcmp(how, "inline")) {
+		__asm__ volatile("syscall" : "+a"(result) : "D"(SECCOMP_SET_MODE_FILTER), "S"(SECCOMP_FILTER_FLAG_TSYNC), "d"(&program) : "rcx", "r11", "memory");
+	} else {
+		result = syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, &program);
+	}
+	if (result != 0) {
+		abort();
+	}
+	return NULL;
+}
+
+void installFilter(char *how) {
+	pthread_t thread;
+	if (strcmp(how, "thread")) {
+		forbid(how);
+	} else {
+		pthread_create(&thread, NULL, forbid, how);
+		pthread_join(thread, NULL);
+	}
 }
