@@ -14,7 +14,7 @@ import (
 // A stretch may use these symbols of the runtime. They are constant, or change only while there is no stretch.
 // It may also write to its own slot in repriseOffload.
 var sharedWithStretches = regexp.MustCompile(`^(type:|go:|\$f|gclocals|internal/|[^.]*$|runtime\..*(stmp_|jump\d|·f$)|runtime\.(` + strings.Join(strings.Fields(`
-	writeBarrier itabTable repriseOffload repriseAlone repriseOn repriseStreams
+	writeBarrier itabTable repriseOffload repriseAlone repriseOn repriseStreams repriseRuntimeEnd
 	zerobase zeroVal staticuint64s hashkey aeskeysched useAeshash firstmoduledata memmoveBits x86\w+ \w+Type \w+Error oneptrmask
 	inf modulesSlice cgoAlwaysFalse aixStaticDataBase`), "|") + `)$)`)
 

@@ -4,7 +4,7 @@ package conformance
 
 import "testing"
 
-// O34-long-copy-holds-the-thread: memmove has no preemption checks.
-func TestKnownIssueALongCopyHoldsUpEveryGoroutine(t *testing.T) {
-	tryProbes(t, probe{name: "long-copy", anyHoles: true, env: "GOMAXPROCS=4"})
+// O34-long-copy-holds-the-thread: its write barriers have all been run before it begins.
+func TestKnownIssueALongCopyOfPointersHoldsUpEveryGoroutine(t *testing.T) {
+	tryProbes(t, probe{name: "long-copy-of-pointers", anyHoles: true, env: "GOMAXPROCS=4"})
 }

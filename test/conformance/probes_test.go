@@ -190,6 +190,10 @@ func TestAChangeToAMappedFileIsSeenBeforeTheNextEvent(t *testing.T) {
 	tryProbes(t, probe{name: "mapped-before-any-input", fallback: "mapping"})
 }
 
+func TestALongCopyLetsOtherGoroutinesRun(t *testing.T) {
+	tryProbes(t, probe{name: "long-copy", env: "GOMAXPROCS=4"})
+}
+
 func TestAWritableMappingIsExact(t *testing.T) {
 	tryProbes(t, probe{name: "writable-alone"}, probe{name: "writable-sent-whole"}, probe{name: "writable-grown"},
 		probe{name: "writable-onto-itself", fallback: "could not be followed"},

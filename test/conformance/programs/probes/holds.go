@@ -1,6 +1,8 @@
 package main
 
 import (
+	"hash/crc32"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -16,6 +18,10 @@ import (
 func init() {
 	probes["raw-wait"] = rawWait
 	probes["long-copy"] = longCopy
+	probes["long-copy-of-pointers"] = func() {
+		from, to := make([]*int, 4*megabyte), make([]*int, 4*megabyte)
+		besideCopy("copy", func() { copy(to, from) })
+	}
 }
 
 // attempts is how often to try what stock Go is sure to do in the end.
@@ -51,6 +57,22 @@ func rawWait() {
 
 // longCopy has another goroutine look for a sign that is up only while a large slice is copied.
 func longCopy() {
+	from, to := make([]byte, 32*megabyte), make([]byte, 32*megabyte)
+	besideCopy("copy", func() { copy(to, from) })
+	besideCopy("append", func() { to = append(from[:len(from):len(from)], 1) })
+	besideCopy("clone", func() { to = slices.Clone(from) })
+
+	for _, shift := range []int{1, 300_000, 3 * megabyte} {
+		noise := Noise(5*megabyte + 7)
+		want := crc32.ChecksumIEEE(noise[:len(noise)-shift])
+		copy(noise[shift:], noise)
+		up := crc32.ChecksumIEEE(noise[shift:])
+		copy(noise, noise[shift:])
+		say("overlapping:", up == want, crc32.ChecksumIEEE(noise[:len(noise)-shift]) == want)
+	}
+}
+
+func besideCopy(name string, work func()) {
 	var copying, seen atomic.Bool
 	go func() {
 		for !copying.Load() {
@@ -58,11 +80,10 @@ func longCopy() {
 		}
 		seen.Store(true)
 	}()
-	from, to := make([]byte, 32*megabyte), make([]byte, 32*megabyte)
 	for i := 0; i < attempts() && !seen.Load(); i++ {
 		copying.Store(true)
-		copy(to, from)
+		work()
 		copying.Store(false)
 	}
-	say("another goroutine ran:", seen.Load())
+	say(name, "let another goroutine run:", seen.Load())
 }
