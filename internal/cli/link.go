@@ -25,7 +25,8 @@ func linkCommand(a *app) *cobra.Command {
 		Short: "Cut or heal the link between two of a stand-in's clusters",
 		Long: `While a link is cut, streams across it wait and datagrams are lost. That holds for
 recorded services and for Reprise's own traffic; the command line sits in the first cluster.
-If the services have traffic that a cut cannot hold, the rest is cut, and the command names that traffic and exits 1.`,
+If the services have traffic that a cut cannot hold, the rest is cut, and the command names that traffic and exits 1.
+A heal names such traffic too. It may have begun during the cut, and the link's delay spares it as well.`,
 		Args: cobra.MatchAll(cobra.ExactArgs(3), func(_ *cobra.Command, args []string) error {
 			if args[0] != "cut" && args[0] != "heal" {
 				return fmt.Errorf("say cut or heal, not %q", args[0])
@@ -44,10 +45,7 @@ If the services have traffic that a cut cannot hold, the rest is cut, and the co
 			nodes, err := dir.Nodes()
 			for _, l := range links {
 				_, l.Cut = links.Between(l.From, l.To, time.Now())
-				report := linkReport{Link: l, Spares: unheldReceivers(l, nodes)}
-				if l.Cut {
-					report.Finding = predictCut(cmd.Context(), dir, l)
-				}
+				report := linkReport{Link: l, Spares: unheldReceivers(l, nodes), Finding: predictCut(cmd.Context(), dir, l)}
 				err = errors.Join(err, a.printLink(report), report.failure())
 			}
 			return err
@@ -68,7 +66,7 @@ type linkReport struct {
 
 func unheldReceivers(l config.Link, nodes []devcluster.Node) (names []string) {
 	for _, n := range nodes {
-		if n.Kind == devcluster.Agent && n.Cluster == l.To && (l.Cut || l.Delay > 0) {
+		if n.Kind == devcluster.Agent && n.Cluster == l.To {
 			names = append(names, hostdir.UnheldProcesses(n.HostDir)...)
 		}
 	}
@@ -78,7 +76,11 @@ func unheldReceivers(l config.Link, nodes []devcluster.Node) (names []string) {
 
 // predictCut judges a cut as the partition that it is to the services: each receiver holds what a tag says has crossed it.
 func predictCut(ctx context.Context, dir devcluster.Dir, l config.Link) fault.Finding {
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second) // the recorders may be down on purpose
+	patience := 2 * time.Second // the recorders may be down on purpose
+	if !l.Cut {
+		patience /= 4
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	unknown := func(err error) fault.Finding {
 		return fault.Finding{Unknown: "the hosts' reports of their traffic cannot be read: " + err.Error()}
@@ -114,6 +116,9 @@ func (a *app) printLink(report linkReport) error {
 	state := l.Delay.String()
 	if l.Cut {
 		state = "cut"
+	}
+	if !l.Cut && (len(report.Spares) > 0 || report.Failed != "" || report.Unknown != "") {
+		state += "; a cut or a delay holds here"
 	}
 	if len(report.Spares) > 0 {
 		state += ", but NOT for the sockets that block, or that are polled in a way that cannot be held, of " + printable(strings.Join(report.Spares, ", "))

@@ -220,5 +220,10 @@ processes:
 			t.Errorf("the cut says %+v", l)
 		}
 	}
-	f.ok("link", "heal", "us", "eu", "--dir", f.path("fleet"))
+	for _, l := range list[coverage](f, f.exits(0, "link", "heal", "us", "eu", "--dir", f.path("fleet"))) {
+		if l.Failed != "" {
+			return
+		}
+	}
+	t.Error("the heal does not say what the cut spared")
 }

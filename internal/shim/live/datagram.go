@@ -365,14 +365,14 @@ func (d *netLayer) noteDrained(s *socket) {
 // heldDatagram applies the stand-in's links to the next datagram, and reports whether it must wait.
 func (d *netLayer) heldDatagram(s *socket) (p peeked, held bool) {
 	for {
-		if p = d.peekDatagram(s); p.tag == 0 || !s.mayHold() {
+		if p = d.peekDatagram(s); p.tag == 0 || !hasLinks() {
 			return p, false
 		}
 		a := &theFlows().arrivals[p.tag]
 		if host().Links[a.from.Cluster].Cut == 0 {
-			return p, d.hold(s, &a.from, a.Time)
+			return p, s.mayHold() && d.hold(s, &a.from, a.Time)
 		}
-		s.discard(p.tag)
+		s.discard(p.tag) // this needs no Wakeup, and any poll of datagrams may be followed by an empty read
 	}
 }
 

@@ -84,3 +84,13 @@ func TestAReadTakesOnlyTheBytesThatWereJudged(t *testing.T) {
 		t.Errorf("the read passes: %v; and is not cut, so it could take the second message", passes)
 	}
 }
+
+func TestACutLinkLosesTheDatagramsOfASocketOutsideGosPoller(t *testing.T) {
+	f := newFaulted(t, syscall.SOCK_DGRAM, abi.Rule{})
+	f.queueTagged()
+	f.setWatched(f.socket, f.socket.fd, false)
+	host().Links[0].Cut = 1
+	if p, _ := f.heldDatagram(f.socket); p.present {
+		t.Error("a datagram has crossed a link that is cut")
+	}
+}

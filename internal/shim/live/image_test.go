@@ -79,3 +79,12 @@ func TestAnExitWaitsLittleForAnAgentThatHasStopped(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExitWaitsLittleForAStoppedAgentToMakeRoomForItsBinary(t *testing.T) {
+	b := newRecordingBench(t)
+	b.clock.read()
+	b.binarySize, b.budget.own, b.folder, host().Floor = 30<<20, 6<<20, -1, b.clock.fleet()-time.Minute.Microseconds()
+	if patience := time.Duration(b.patienceForImage()) * time.Microsecond; patience >= time.Second {
+		t.Errorf("it waits for %v", patience)
+	}
+}

@@ -21,12 +21,12 @@ func TestKnownIssueADelayedDatagramHoldsThoseBehindItUnderAnOwnEpoll(t *testing.
 }
 
 // See journal/bugs/O65-links-spare-some-traffic.md.
-func TestKnownIssueACutLinkSparesASocketOutsideGosPoller(t *testing.T) {
+func TestKnownIssueALinksDelaySparesASocketOutsideGosPoller(t *testing.T) {
 	f := newFaulted(t, syscall.SOCK_DGRAM, abi.Rule{})
 	f.queueTagged()
 	f.setWatched(f.socket, f.socket.fd, false)
-	host().Links[0].Cut = 1
+	host().Links[0].Delay = 3600e6
 	if p, held := f.heldDatagram(f.socket); p.tag != 0 && !held {
-		t.Error("a datagram has crossed a link that is cut")
+		t.Error("a datagram has crossed a long link at once")
 	}
 }

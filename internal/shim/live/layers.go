@@ -23,12 +23,13 @@ type logLayer struct {
 	setup    port.Setup
 	born     int64 // when the log began, by the monotonic clock
 
-	folder   int64 // the host folder
-	path     hostPath
-	alive    claim
-	early    early
-	ancestry bool        // it is stored in a limit, where every descendant finds it
-	binary   kernel.Text // the name of the binary's copy
+	folder     int64 // the host folder
+	path       hostPath
+	alive      claim
+	early      early
+	ancestry   bool        // it is stored in a limit, where every descendant finds it
+	binary     kernel.Text // the name of the binary's copy
+	binarySize int64
 
 	cache       cacheWriter
 	fallback    fallback

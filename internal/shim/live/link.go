@@ -8,9 +8,11 @@ import (
 // The stand-in runs several clusters on one machine, without root. It has no way to slow the
 // kernel's loopback, so the receiver leaves each write unread until a long link would have brought it.
 
+func hasLinks() bool { return host().Links != [abi.MaxClusters]abi.Link{} }
+
 // mayHold reports whether there are simulated links, and whether the process would hear of a release.
 func (s *socket) mayHold() bool {
-	return host().Links != [abi.MaxClusters]abi.Link{} && (s.watched() && !s.polled || s.loop.mayMute())
+	return hasLinks() && (s.watched() && !s.polled || s.loop.mayMute())
 }
 
 // heldStream reports whether a stream's next bytes are still on their way.
