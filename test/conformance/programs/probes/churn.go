@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"net"
 	"net/http"
@@ -58,7 +59,7 @@ func churn() {
 		round(warmUp + i)
 	}
 	after := holdings()
-	Assert(after.files-before.files < rounds/3 && after.mappings-before.mappings < rounds/3 && after.heap-before.heap < rounds*4000,
+	Assert(after.files-before.files < rounds/3 && after.mappings-before.mappings < rounds/3 && after.heap-before.heap < rounds*1000,
 		"%d rounds went from %+v to %+v", rounds, before, after)
 
 	length, _ := time.ParseDuration(os.Getenv("CHURN_FOR")) // none, if it is not set
@@ -90,7 +91,7 @@ func churner() func(int) {
 		mapOnce(fmt.Sprint("table-", i), unix.PROT_READ, unix.MAP_SHARED)
 		mapOnce(fmt.Sprint("log-", i), readWrite, unix.MAP_SHARED)
 		mapOnce(fmt.Sprint("patch-", i), readWrite, unix.MAP_PRIVATE)
-		Check(unix.Munmap(touched(Must(unix.Mmap(-1, 0, 8*page, readWrite, unix.MAP_PRIVATE|unix.MAP_ANON)))))
+		Check(unix.Munmap(readPages(Must(unix.Mmap(-1, 0, 8*page, readWrite, unix.MAP_PRIVATE|unix.MAP_ANON)))))
 		Must(session.Write(postgresMessage('P', fmt.Sprintf("s%d\x00select %8000d\x00\x00\x00", i, i))))
 		Must(session.Write(postgresMessage('Q', "DISCARD ALL\x00")))
 		if i%10 == 0 {
@@ -155,7 +156,7 @@ func sendOneDatagram() {
 func mapOnce(name string, prot, kind int) {
 	f := Must(os.Create(name))
 	Check(f.Truncate(8 * page))
-	table := touched(Must(unix.Mmap(int(f.Fd()), 0, 8*page, prot, kind)))
+	table := readPages(Must(unix.Mmap(int(f.Fd()), 0, 8*page, prot, kind)))
 	Check(f.Close())
 	if prot == readWrite {
 		table[2*page], table[5*page] = 1, 2
@@ -167,4 +168,10 @@ func mapOnce(name string, prot, kind int) {
 func postgresMessage(kind byte, body string) []byte {
 	size := 4 + len(body)
 	return append([]byte{kind, 0, 0, byte(size >> 8), byte(size)}, body...)
+}
+
+// readPages is touched, less the list that grows.
+func readPages(b []byte) []byte {
+	crc32.ChecksumIEEE(b)
+	return b
 }
