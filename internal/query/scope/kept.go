@@ -47,7 +47,7 @@ func (s *Scope) folder(kind string) string {
 }
 
 // keptVersion is raised whenever the same name would be given to something else.
-const keptVersion = 3
+const keptVersion = 4
 
 func nameOf(inputs ...any) string {
 	return format.Sum(fmt.Appendln(nil, keptVersion, inputs)).String()[:32]

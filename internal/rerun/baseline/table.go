@@ -6,12 +6,14 @@ import (
 	"maps"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/kernel"
 )
 
 // A Table follows a process's descriptors through a segment, to give the list that a checkpoint would have had at a later event.
-// It follows streams through their whole lives. Of other descriptors it knows only whether they are as the checkpoint has them.
+// It follows streams and listeners through their whole lives. Of other descriptors it knows only whether they are as the checkpoint has them.
 type Table struct {
 	entries map[int32]*tableEntry
 	lost    bool // a call has made descriptors, or mappings, that are not followed
@@ -23,6 +25,7 @@ type tableEntry struct {
 	abi.Descriptor
 	local, remote []byte
 	known         bool
+	isNew         bool // it has been opened since the checkpoint
 	isAdrift      bool // its last read had lost its tag, so the write that it has come to is not known
 }
 
@@ -35,6 +38,9 @@ func NewTable(checkpoint *abi.Record) *Table {
 	}
 	return t
 }
+
+// LogsBuffers says that the log shows when a socket's buffers are set, which a checkpoint with no socket cannot.
+func (t *Table) LogsBuffers() { t.ofNewSockets = abi.HasUsualBuffers }
 
 // Data returns that of a checkpoint after the last event that the table has followed. It reports false if that is not known.
 func (t *Table) Data() (data []byte, known bool) {
@@ -51,7 +57,9 @@ func (t *Table) Data() (data []byte, known bool) {
 
 // keepDescriptors are the system calls that change nothing which a checkpoint lists.
 var keepDescriptors = []abi.Op{
-	kernel.SysGetrandom, kernel.SysSetsockopt, kernel.SysGetsockopt, kernel.SysFstat, kernel.SysGetpid,
+	kernel.SysGetrandom, kernel.SysSetsockopt, kernel.SysGetsockopt, kernel.SysFstat, kernel.SysGetpid, kernel.SysGetppid,
+	kernel.SysGetuid, kernel.SysGeteuid, kernel.SysGetgid, kernel.SysGetegid, kernel.SysUname, kernel.SysPrlimit64, kernel.SysGetcwd,
+	kernel.SysStat, kernel.SysLstat, kernel.SysFstatat, kernel.SysFaccessat, kernel.SysReadlink, kernel.SysReadlinkat,
 }
 
 // Follow takes the next event.
@@ -66,6 +74,9 @@ func (t *Table) Follow(r *abi.Record) {
 	case r.Kind != abi.Read && r.Kind != abi.Write && r.Kind != abi.Syscall && r.Kind != abi.Pending:
 	case r.Op == kernel.SysSetsockopt && r.Sent == abi.SetsBuffer && e != nil:
 		e.Traits &^= abi.HasUsualBuffers
+	case r.Op == kernel.SysSetsockopt && e != nil && r.Digest == ipv6OnlyDigest(r.FD):
+		e.Traits |= abi.IsIPv6Only
+	case r.Op == kernel.SysFcntl && r.Digest == fcntlDigest(r.FD, unix.F_GETFL):
 	case r.Op >= abi.OpClock, slices.Contains(keepDescriptors, r.Op):
 	case r.Op == kernel.SysClose:
 		if r.Flags&abi.Collect == 0 { // the descriptor was freed before the call blocked
@@ -78,6 +89,13 @@ func (t *Table) Follow(r *abi.Record) {
 		t.lost = true
 	case IsRead(r.Op), IsWrite(r.Op):
 		e.transfer(r)
+	case e.isNew && !e.known && (r.Op == kernel.SysBind || r.Op == kernel.SysGetdents64 || r.Op == kernel.SysFcntl && r.Result <= 0):
+	case e.isNew && r.Op == kernel.SysListen && r.Result >= 0:
+		e.Type = abi.Listening
+	case r.Op == kernel.SysGetsockname && e.Type == abi.Listening:
+		if address := addressIn(r.Data); e.isNew && isInternet(address) {
+			e.local, e.Family, e.known = address, binary.LittleEndian.Uint16(address), true
+		}
 	case r.Op == kernel.SysConnect, r.Op == kernel.SysGetsockname, r.Op == kernel.SysGetpeername:
 		e.connect(r)
 	case r.Op == kernel.SysShutdown, r.Op == kernel.SysLseek:
@@ -87,11 +105,26 @@ func (t *Table) Follow(r *abi.Record) {
 	}
 }
 
+// ipv6OnlyDigest is that of the setsockopt which turns IPV6_V6ONLY on; see port.Call.Digest.
+func ipv6OnlyDigest(fd int32) uint32 {
+	const size = 4
+	question := binary.LittleEndian.AppendUint32(nil, 1)
+	for _, arg := range []uint64{uint64(fd), unix.IPPROTO_IPV6, unix.IPV6_V6ONLY, 0, size, 0} {
+		question = binary.LittleEndian.AppendUint64(question, arg)
+	}
+	return abi.Checksum(question)
+}
+
+func isInternet(address []byte) bool {
+	_, internet := AddrPort(address)
+	return internet
+}
+
 func (t *Table) open(r *abi.Record, listener *tableEntry) {
 	if r.Result < 0 {
 		return
 	}
-	e := &tableEntry{Descriptor: abi.Descriptor{FD: int32(r.Result)}}
+	e := &tableEntry{Descriptor: abi.Descriptor{FD: int32(r.Result)}, isNew: true}
 	t.entries[e.FD] = e
 	if r.Op == kernel.SysSocket {
 		e.Traits = t.ofNewSockets
@@ -117,7 +150,7 @@ func (e *tableEntry) connect(r *abi.Record) {
 	default:
 		e.remote, e.Traits = addressIn(r.Data), e.Traits&^abi.IsDialling
 	}
-	if _, internet := AddrPort(e.local); internet && e.Traits&abi.IsDialling == 0 && e.Sent+e.Received == 0 {
+	if isInternet(e.local) && e.Traits&abi.IsDialling == 0 && e.Sent+e.Received == 0 {
 		e.Family, e.known = binary.LittleEndian.Uint16(e.local), true
 	}
 }
