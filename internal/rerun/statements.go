@@ -19,7 +19,8 @@ import (
 
 // A store's other clients may be a hundred busy processes, whose logs are gigabytes and whose statements near a story are
 // megabytes. So each host's are read by a task beside its recorders, with no ordering. A plan names no frame for a
-// part of a log that kept all its reads, so the task replays a process that has one. Only one that needs its senders is left to the command.
+// part of a log that kept all its reads, so the task replays a process that has one, or that uses TLS.
+// Only one that needs its senders is left to the command.
 // Invariant: a process's statements depend only on its own log, its frames and its checkpoint.
 
 // Statements are some scratch.Clients, encoded.
@@ -48,7 +49,7 @@ type statementsOrder struct {
 
 type statementsResult struct {
 	Statements Statements
-	Unread     []format.ProcessID // those that need a replay
+	Unread     []format.ProcessID // those that need their senders
 }
 
 var statementsTask = task.Define("rerun.statements", func(ctx context.Context, env *task.Env, order statementsOrder) (r statementsResult, _ error) {
@@ -79,7 +80,7 @@ var statementsTask = task.Define("rerun.statements", func(ctx context.Context, e
 		if errors.Is(err, errNotInFrames) && x.Process(p.ID) != nil && !slices.ContainsFunc(x.Uncached, needsSenders) {
 			clients, err = scratch.ReadClients(ctx, excerptReader{x: x, progress: env.Progress}, x.Window, []*window.Process{x.Process(p.ID)}, order.Span)
 		}
-		if errors.Is(err, errNotInFrames) || errors.Is(err, scratch.ErrNeedsReplay) {
+		if errors.Is(err, errNotInFrames) {
 			r.Unread = append(r.Unread, p.ID)
 		} else if err != nil {
 			return r, err
@@ -119,22 +120,23 @@ type excerptReader struct {
 }
 
 func (r excerptReader) LearnRequests(ctx context.Context, w *window.Window, lives []*baseline.Life, until int64) error {
-	return learnRequests(w, lives, until, func(o replay.Options) error {
-		if r.x == nil {
-			return errNotInFrames
-		}
-		o.Progress = func(done, total uint64) { r.progress(total+done, 2*total) }
-		err := r.x.Observe(ctx, o)
-		if err != nil && ctx.Err() == nil { // the command's own replay says why, if it fails too
-			return errNotInFrames
-		}
-		return err
-	})
+	return learnRequests(w, lives, until, func(o replay.Options) error { return r.Observe(ctx, w, o) })
+}
+
+func (r excerptReader) Observe(ctx context.Context, _ *window.Window, o replay.Options) error {
+	if r.x == nil {
+		return errNotInFrames
+	}
+	o.Progress = func(done, total uint64) { r.progress(total+done, 2*total) }
+	err := r.x.Observe(ctx, o)
+	if err != nil && ctx.Err() == nil { // the command's own replay says why, if it fails too
+		return errNotInFrames
+	}
+	return err
 }
 
 // DealStatements reads those of some exact segments of a plan. It returns them by host, and the processes that only a replay can read.
 func DealStatements(ctx context.Context, d *task.Dealer, plan *window.Manifest, segments []*window.Segment, span scratch.Span, progress func(done, total uint64)) (all []Statements, unread []format.ProcessID, err error) {
-	span.NoReplay = true
 	var hosts [][]*window.Segment
 	for _, s := range shortened(segments, span.Until) {
 		i := slices.IndexFunc(hosts, func(of []*window.Segment) bool { return of[0].Process.Host == s.Process.Host })

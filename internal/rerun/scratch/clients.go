@@ -2,12 +2,12 @@ package scratch
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"sync"
 
 	"reprise.dev/reprise/internal/parallel"
+	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/rerun/scratch/engine"
 	"reprise.dev/reprise/internal/rerun/stores"
@@ -51,6 +51,8 @@ type Checkpoint struct {
 type Reader interface {
 	// LearnRequests fills in the Said of some lives.
 	LearnRequests(ctx context.Context, w *window.Window, lives []*baseline.Life, until int64) error
+	// Observe is replay.Observe.
+	Observe(context.Context, *window.Window, replay.Options) error
 	Memory(*window.Window, *window.Segment) stores.Memory
 	Checkpoint(*window.Window, *window.Segment) Checkpoint
 }
@@ -61,12 +63,7 @@ type Span struct {
 	From, Until int64
 	// KeepsRunUp also wants those since the checkpoints before From.
 	KeepsRunUp bool
-	// NoReplay says that the window has no binaries.
-	NoReplay bool
 }
-
-// ErrNeedsReplay is the error for statements that the cached frames do not have in plain, if no replay may be made.
-var ErrNeedsReplay = errors.New("only a replay can show the statements")
 
 // Kinds returns those of the stores, by address.
 func (s *Set) Kinds() map[string]string {
@@ -98,10 +95,7 @@ func ReadClients(ctx context.Context, r Reader, w *window.Window, processes []*w
 	if err := r.LearnRequests(ctx, w, lives, span.Until); err != nil {
 		return nil, err
 	}
-	if span.NoReplay && slices.ContainsFunc(all, isEncrypted) {
-		return nil, ErrNeedsReplay
-	}
-	if err := learnKeys(ctx, w, all); err != nil {
+	if err := learnKeys(ctx, r, w, all); err != nil {
 		return nil, err
 	}
 	var clients []*Client

@@ -37,7 +37,7 @@ func isEncrypted(c *engine.Conn) bool {
 }
 
 // learnKeys replays the processes that use TLS, for the keys that each connection had at its first request.
-func learnKeys(ctx context.Context, w *window.Window, conns []*engine.Conn) error {
+func learnKeys(ctx context.Context, r Reader, w *window.Window, conns []*engine.Conn) error {
 	wanted := map[*window.Segment][]*engine.Conn{}
 	for _, c := range conns {
 		for _, s := range c.Opening.Life.Segments {
@@ -50,7 +50,7 @@ func learnKeys(ctx context.Context, w *window.Window, conns []*engine.Conn) erro
 		return nil
 	}
 	var mu sync.Mutex
-	err := replay.Observe(ctx, w, replay.Options{
+	err := r.Observe(ctx, w, replay.Options{
 		Only: func(s *window.Segment) bool { return wanted[s] != nil },
 		Keys: true,
 		Parts: func(s *window.Segment, of *abi.Record, part []byte) error {
