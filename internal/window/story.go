@@ -90,7 +90,7 @@ func (m *Manifest) Unabridge(fresh *Manifest) error {
 	if slices.EqualFunc(gaps, fresh.Missing, isSame) && reflect.DeepEqual(m.Hosts, fresh.Hosts) {
 		fresh.Clocks, fresh.scales = m.Clocks, m.scales
 	}
-	story.Abridged = false
+	story.Abridged, fresh.SearchedFrom = false, m.SearchedFrom
 	*m, m.Story = *fresh, &story
 	return nil
 }

@@ -15,6 +15,7 @@ func TestAnAbridgedStubLeadsToTheSameStoryAsAWholeOne(t *testing.T) {
 		return window.Plan(c.summaries[from:], window.Span{From: c.whole.From, To: c.whole.To})
 	}
 	m, dir := plan(0), filepath.Join(t.TempDir(), "w")
+	m.SearchedFrom = m.From + 1
 	m.Choose(window.Choice{Segments: func(s *window.Segment) bool { return s.Process.Name == "d" && s.Epoch == 1 }, Imageless: true, KeepPlan: true})
 	_, err := window.Write(t.Context(), dir, m, windowtest.Source(c.whole.Chunk))
 	ok(t, err)
