@@ -20,7 +20,7 @@ import (
 type Extent struct {
 	Text      string   `json:"text"`
 	Processes []string `json:"processes"`
-	// Clients are those of them that called an outside server. Their replicas may share its data.
+	// Clients are those of them that may have called a store. Their replicas may share its data.
 	Clients []string `json:"clients"`
 	From    int64    `json:"from"`
 	To      int64    `json:"to"`
@@ -47,7 +47,8 @@ func (e *Extent) addTraces(traces []*trace.Trace) {
 	for _, t := range traces {
 		for _, s := range t.Spans {
 			e.add(s.Process, s.From.UnixMicro(), s.To.UnixMicro())
-			if s.Address != "" && s.Kind != trace.Server && !slices.Contains(e.Clients, s.Process) {
+			isRPC := s.Protocol == "" && s.Method != "" // such as one that a proxy never passed on
+			if s.Address != "" && s.Kind != trace.Server && !isRPC && !slices.Contains(e.Clients, s.Process) {
 				e.Clients = append(e.Clients, s.Process)
 			}
 		}
