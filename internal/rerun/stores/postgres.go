@@ -127,6 +127,8 @@ func (s *postgresSession) setUp(process int, preamble []byte) {
 	s.open, s.history, s.isWhole = nil, 0, false
 }
 
+const sessionEnd = "the end of a session"
+
 // follow takes one message of a request.
 func (s *postgresSession) follow(c *Call, m protocols.PostgresMessage) []*op {
 	switch m.Kind {
@@ -151,7 +153,7 @@ func (s *postgresSession) follow(c *Call, m protocols.PostgresMessage) []*op {
 		older := !s.isWhole && (s.history == 0 || c.inBothRuns)
 		if s.open != nil || s.settings[""] != "" || older {
 			end := opaque(c)
-			end.text = "the end of a session"
+			end.text = sessionEnd
 			return []*op{end}
 		}
 	case 'd':

@@ -39,7 +39,8 @@ func (s *Server) Bearings(rerun []*Call, others *Writes, from int64) map[*Call][
 		for _, o := range c.ops {
 			readers = append(readers, readerOf(o))
 		}
-		for _, recorded := range slices.Concat(own.near(c, from, c.Sent+longestTrip), others.near(c, from, c.Sent+longestTrip)) {
+		theirs := slices.DeleteFunc(others.near(c, from, c.Sent+longestTrip), (*Call).onlyEndsSession)
+		for _, recorded := range slices.Concat(own.near(c, from, c.Sent+longestTrip), theirs) {
 			if bears, counts := recorded.mayAffect(readers); bears {
 				found[i] = append(found[i], Bearing{recorded, counts})
 			}
@@ -52,6 +53,12 @@ func (s *Server) Bearings(rerun []*Call, others *Writes, from int64) map[*Call][
 		}
 	}
 	return all
+}
+
+// onlyEndsSession reports whether all that a call may do is to free locks. A copy ends another client's session when the recording
+// does, so that client need not run. A large fleet's pools end some every second.
+func (c *Call) onlyEndsSession() bool {
+	return !slices.ContainsFunc(c.ops, func(o *op) bool { return o.writes && o.text != sessionEnd })
 }
 
 // A reader is an op, with the form of its words, which is matched once for all the writes.

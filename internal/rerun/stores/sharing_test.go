@@ -61,3 +61,21 @@ func TestAStatementThatWasPreparedInTheRunUpKeepsItsScope(t *testing.T) {
 		}
 	}
 }
+
+func TestAnotherClientThatOnlyEndsASessionBearsOnNothing(t *testing.T) {
+	call := func(sent int64, messages ...pgproto3.FrontendMessage) *Call {
+		c := &Call{Sent: sent}
+		for _, m := range messages {
+			c.Request, _ = m.Encode(c.Request) // it is short
+		}
+		return c
+	}
+	for sql, want := range map[string]int{"-- ping": 0, "insert into t (k) values ('a')": 1} {
+		others := &Server{Protocol: Postgres, Recorded: []*Call{call(1, &pgproto3.Query{String: sql}, new(pgproto3.Terminate))}, Preamble: func(int) []byte { return nil }}
+		others.DecodeSessions()
+		read := call(2, &pgproto3.Query{String: "select n from t where k = 'a'"})
+		if found := (&Server{Protocol: Postgres}).Bearings([]*Call{read}, IndexWrites(others.Recorded), 0)[read]; len(found) != want {
+			t.Errorf("after %q, %d writes bear on a read", sql, len(found))
+		}
+	}
+}
