@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -19,6 +20,13 @@ func (f *fleet) expectOfBuild(window, service, build, symptom, about, verdict, w
 	}
 	f.ok("check", "deployed")
 	f.ok("replay", "deployed")
+}
+
+// manifest returns the file of a window that names all the rest by their hashes.
+func (f *fleet) manifest(window string) string {
+	b, err := os.ReadFile(f.dir + "/" + window + "/manifest.json")
+	f.must(err)
+	return string(b)
 }
 
 func TestOnlyTheFixedBuildCures(t *testing.T) {
@@ -55,6 +63,10 @@ func TestOnlyTheFixedBuildCures(t *testing.T) {
 	f.ok("rerun", window, "--binary", "desk="+binaries+"/fixed", "-o", "again")
 	if said := f.ok("diff", "deployed", "again"); !strings.Contains(said, "the same, event for event") {
 		t.Errorf("the same rerun goes otherwise:\n%s", said)
+	}
+	f.ok("rerun", window, "--binary", "desk="+binaries+"/fixed", "-o", "once-more")
+	if f.manifest("again") != f.manifest("once-more") {
+		t.Error("the same rerun gives other bytes")
 	}
 	f.expectOfBuild(window, "desk", "shop", doubleBooking, seat, "persists", "")
 	f.expectOfBuild(window, "ledger", "fixed", doubleCharge, order, "cured", "")

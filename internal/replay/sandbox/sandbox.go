@@ -86,6 +86,9 @@ func start(s Spec) (int, error) {
 	if err := unix.PthreadSigmask(unix.SIG_SETMASK, &all, &old); err != nil {
 		return 0, fmt.Errorf("starting a sandbox: %w", err)
 	}
+	if s.Starting {
+		defer fixAddresses()()
+	}
 	pid := vfork(&calls[0])
 	_ = unix.PthreadSigmask(unix.SIG_SETMASK, &old, nil) // cannot fail where the first did not
 	if pid < 0 {
@@ -99,6 +102,19 @@ func start(s Spec) (int, error) {
 		}
 	}
 	return pid, nil
+}
+
+// fixAddresses has the calling thread's children get their stack and their vDSO at the same addresses each time, until undo is called.
+// A starting runtime keeps those in its memory. Its filter is what confines it, and no secret address. A container may refuse this.
+func fixAddresses() (undo func()) {
+	const ask, noRandomAddresses = 0xffffffff, 0x40000
+	old, _, errno := unix.RawSyscall(unix.SYS_PERSONALITY, ask, 0, 0)
+	if errno != 0 {
+		return func() {}
+	}
+	set := func(persona uintptr) { _, _, _ = unix.RawSyscall(unix.SYS_PERSONALITY, persona, 0, 0) } // a refusal changes nothing
+	set(old | noRandomAddresses)
+	return func() { set(old) }
 }
 
 // prepare lists what the child does between vfork and exec.
