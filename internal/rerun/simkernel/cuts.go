@@ -39,12 +39,7 @@ func cutsOf(trips baseline.Trips) (all []cut) {
 			continue
 		}
 		ends := held.Sent + held.Latency
-		passed := false
-		for _, later := range trips[i+1:] {
-			if passed = later.Sent+later.Latency < ends-shortestCut/2; passed || later.Sent >= ends {
-				break
-			}
-		}
+		passed := isOvertaken(held, trips[i+1:], shortestCut/2)
 		if n := len(all); !passed && n > 0 && all[n-1].from == lastPassed {
 			all[n-1].to = max(all[n-1].to, ends)
 		} else if !passed {
@@ -52,6 +47,20 @@ func cutsOf(trips baseline.Trips) (all []cut) {
 		}
 	}
 	return all
+}
+
+// isOvertaken reports whether one of some later trips, which are in order, ends at least some µs before one that is held up.
+func isOvertaken(held baseline.Trip, later baseline.Trips, by int64) bool {
+	ends := held.Sent + held.Latency
+	for _, t := range later {
+		if t.Sent >= ends {
+			break
+		}
+		if t.Sent+t.Latency < ends-by {
+			return true
+		}
+	}
+	return false
 }
 
 // linksBetween names the links that bytes cross between two lives, in either direction: that of their hosts, and of their clusters.

@@ -33,6 +33,7 @@ type proxy struct {
 	limits
 	outages
 	balancing
+	crossings
 	wired    bool // the model is passing its messages
 	diverted bool // it has been sent a request that the recording lacks
 }
@@ -212,6 +213,7 @@ func (x *proxy) settle() {
 	}
 	x.settleStreams()
 	x.findOutages()
+	x.findCrossings()
 	x.learnHangUps()
 	x.measureLoads()
 	for exchange, c := range o.calls {

@@ -91,7 +91,7 @@ func (t *talk) relayRequest(m *httpwire.Message, b []byte, write *abi.Record) {
 	x.shapes[shape] = true
 	t.ticket.release()
 	t.wait, t.repeats, t.ticket = wait{m.Route(), write.Seq, now}, twin != nil, x.admit(to, p, write)
-	at := now + max(like.server.Answers[0].Time-like.sentAt(), 1)
+	at := now + t.cross(like.forthCrossing(), nameOf(to), now)
 	f := p.world.launch(to, passed.Bytes(), place, at)
 	if f == nil {
 		t.relayReply(nil, like, at)
@@ -153,12 +153,8 @@ func (t *talk) relayReply(reply *httpwire.Message, like *hop, now int64) {
 
 // relayBytes gives the client some of a reply, as late as it got that of a recorded hop.
 func (t *talk) relayBytes(b []byte, like *hop, now int64) {
-	latency := like.server.Answers[0].Time - like.sentAt()
-	if like.reply != nil && asks(like.client) && !like.retried {
-		latency = like.client.Answers[0].Time - like.reply.Asks[0].Time
-	}
 	if s := t.socket; !s.closed && len(b) > 0 {
-		s.receive(&frame{at: now + max(latency, 1), bytes: b, epoch: -1})
+		s.receive(&frame{at: now + t.cross(like.backCrossing(), s.owner.Process.Name, now), bytes: b, epoch: -1})
 		s.owner.world.wake(s.owner)
 	}
 }
@@ -222,7 +218,7 @@ func (t *talk) hangUpOnProxy() {
 			if !t.passesHangUp(t.route, seq) {
 				return // the proxy goes on waiting for the reply
 			}
-			f.socket.receive(&frame{at: now + max(f.like.server.Answers[0].Time-f.like.sentAt(), 1), end: true})
+			f.socket.receive(&frame{at: now + t.cross(f.like.forthCrossing(), f.socket.owner.Process.Name, now), end: true})
 			p.world.wake(f.socket.owner)
 		}
 		t.awaited, t.askedAt = nil, 0

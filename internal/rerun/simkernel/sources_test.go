@@ -158,7 +158,7 @@ func TestAProxyPassesOnAStreamedReplyAsItDidInTheRecording(t *testing.T) {
 		{"HTTP/1.0 200 OK\r\n\r\na", "b"},
 	} {
 		_, ps := changed(lifeOf("a", "h"))
-		read := &baseline.Exchange{Asks: make([]abi.Record, 1), Answers: []baseline.Input{{Record: abi.Record{Time: 2 * ms, Result: 1}}}}
+		read := &baseline.Exchange{Opening: &baseline.Opening{Life: ps[0].Life}, Asks: make([]abi.Record, 1), Answers: []baseline.Input{{Record: abi.Record{Time: 2 * ms, Result: 1}}}}
 		like := &hop{Rewrite: httpwire.Rewrite{Sent: new(httpwire.Message)}, client: read, server: read, reply: &baseline.Exchange{Asks: []abi.Record{{Time: ms}, {Time: 900 * ms}}}}
 		client := &socket{owner: ps[0], kind: abi.Stream}
 		proxied := new(outsider)
