@@ -41,9 +41,17 @@ An answer that has moved is a guess unless what decides it is known to be follow
 
 No run is added. The suites of `test/verdicts` that use copies keep every verdict that they demand. Verdicts are lost for an earlier first look at a key with no snapshot, a new join in `test`, a kind of statement that the recording lacks on a dump of MySQL, and a write that compares the clock in a fleet whose clocks differ by over 5 ms.
 
+## What is a stated condition
+
+A guess would take the verdict from every fix that uses a new table or command, for a refusal that is rare. So these leave a verdict standing, but not `confirmed`, and its headline names them:
+
+- a right that no recorded statement needed on that table, with a dump of MySQL, or one of PostgreSQL that has neither owners nor grants;
+- a command of Redis that the recording lacks, if a client logs in by name;
+- that no event is scheduled, if a dump of MySQL was made without `--events` and the scheduler may be on;
+- that no third order of a dump's unsorted rows matters.
+
 ## What is still believed
 
-- That a dump of PostgreSQL with neither owners nor grants allows everything, that an account of MySQL may do on every table of a dump what it does on one, and that Redis has no ACL.
-- That a dump of MySQL was made with `--events`, if there are any.
+- That Redis's ACL allows a command, if no login in the window or the rerun names a user, and that it allows on every key what it does on one. The shim keeps no login, since a password goes with it.
 - That a store's clock is within the range of the recorded processes'.
 - That a kept story's own statements and scripts have their rows and keys, whatever values a later build gives them.

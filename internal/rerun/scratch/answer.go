@@ -80,7 +80,7 @@ func (cl *client) ask(r *engine.Request, twin *step) {
 func (x *exchange) mayAwaitTwin() bool {
 	const mostDrift = 50_000 // µs
 	c := x.client.copy
-	if x.twin == nil || x.Sent > x.twin.Sent || x.twin.Sent-x.Sent >= mostDrift || c.run.Alternative || bytes.Contains(x.Bytes, []byte(c.run.Story)) {
+	if x.twin == nil || x.Sent > x.twin.Sent || x.earliness() >= mostDrift || c.run.Alternative || bytes.Contains(x.Bytes, []byte(c.run.Story)) {
 		return false
 	}
 	return slices.ContainsFunc(x.Subjects, func(subject string) bool {
@@ -90,6 +90,11 @@ func (x *exchange) mayAwaitTwin() bool {
 		first := slices.IndexFunc(c.plan.requests, func(r *engine.Request) bool { return slices.Contains(r.Subjects, subject) })
 		return first >= 0 && c.plan.requests[first] == x.twin.Request
 	})
+}
+
+// earliness is how long before its twin the request is sent, less any recorded stall of its process in between, which it has then missed.
+func (x *exchange) earliness() int64 {
+	return x.twin.Sent - x.Sent - x.twin.Conn.Opening.Life.Tempo.Stalled(x.Sent, x.twin.Sent)
 }
 
 // reach notes that the request reaches the server.

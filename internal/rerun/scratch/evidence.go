@@ -84,12 +84,18 @@ func (x *exchange) doubtUnrecorded(asRecorded bool) *engine.Doubt {
 	return &engine.Doubt{Why: "nothing shows that no unrecorded program had changed " + x.Subjects[i], Remedy: declareClients}
 }
 
-// condition returns what an answer takes on the WAL's word alone, or "". The WAL has every commit that wrote. It lacks a client that
+// condition returns what an answer takes for granted, or "". The WAL has every commit that wrote. It lacks a client that
 // only waited for a write, and a setting that was changed after the backup. Only a declaration covers those.
 func (x *exchange) condition(asRecorded bool) string {
 	c := x.client.copy
 	isSame := asRecorded && x.inOrder && x.move() <= c.run.Tolerance
-	if c.store.onlyRecorded || c.plan.image.State().IsLogged == nil || isSame || !x.IsAboutData() {
+	if isSame || !x.IsAboutData() {
+		return ""
+	}
+	if image, ok := c.plan.image.(engine.Premised); ok && image.Premise(x.Request) != "" {
+		return "at " + c.store.address + " " + image.Premise(x.Request)
+	}
+	if c.store.onlyRecorded || c.plan.image.State().IsLogged == nil {
 		return ""
 	}
 	const noClient = "no unrecorded client that wrote nothing would now write or hold a lock"

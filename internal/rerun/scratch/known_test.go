@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"reprise.dev/reprise/internal/rerun/scratch/engine"
+	"reprise.dev/reprise/internal/rerun/scratch/memcached"
 	"reprise.dev/reprise/test/needs"
 )
 
@@ -17,5 +18,13 @@ func TestKnownIssueAClientThatTheWALDoesNotShowMayWrite(t *testing.T) {
 		s.IsLogged, s.LacksSettings = func(string) bool { return true }, nil
 	}); guesses == "" {
 		t.Error("a WAL with no other client's write is taken to show that there was no other client")
+	}
+}
+
+// KB18-controls-are-samples: the key may have expired at 215 ms.
+func TestKnownIssueAKeyMayExpireWhileARequestIsKeptBack(t *testing.T) {
+	needs.Programs(t)
+	if _, guesses := rerunOn(t, new(memcached.Engine), command.sentToMemcached, []command{{"get k", "END", 230, 200}}); guesses == "" {
+		t.Error("the early request is given its miss")
 	}
 }

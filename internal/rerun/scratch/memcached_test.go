@@ -4,9 +4,12 @@ import (
 	"strings"
 	"testing"
 
+	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/rerun/scratch/engine"
 	"reprise.dev/reprise/internal/rerun/scratch/memcached"
 	"reprise.dev/reprise/internal/rerun/scratch/redis"
+	"reprise.dev/reprise/internal/shim/abi"
+	"reprise.dev/reprise/internal/window/windowtest"
 	"reprise.dev/reprise/test/needs"
 )
 
@@ -91,5 +94,29 @@ func TestAKeyOfRedisWithNoSnapshotIsKnownIfItIsDeclaredNotToExpire(t *testing.T)
 		if !strings.Contains(guesses, guess) || guess == "" && answers+guesses != ":5" {
 			t.Errorf("with %s, the answers are %q, and the guesses %q", lasting, answers, guesses)
 		}
+	}
+}
+
+// The process stood still from 160 ms to 400 ms in the recording. In the rerun its request has just missed that stall.
+func TestABystandersMissMayBeEarlyByARecordedStall(t *testing.T) {
+	needs.Programs(t)
+	b := windowtest.New(t)
+	b.Now = 1000
+	log := b.Start("desk", 1)
+	for _, at := range []int64{160_000, 400_000} {
+		log.Add(abi.Record{Kind: abi.Clock, Op: abi.OpClock, Time: at})
+	}
+	w := b.Window()
+	lives, err := baseline.Lives(w, 160_000, b.Now)
+	if err != nil || baseline.Study(w, lives, 160_000, b.Now) != nil {
+		t.Fatal("the window cannot be studied")
+	}
+	sentAt := func(c command, ms int64) *engine.Request {
+		r := c.sentToMemcached(ms)
+		r.Conn.Opening.Life = lives[0]
+		return r
+	}
+	if _, guesses := rerunOn(t, new(memcached.Engine), sentAt, []command{{"get k", "END", 401, 159}}); guesses != "" {
+		t.Error(guesses)
 	}
 }

@@ -56,6 +56,12 @@ type Image interface {
 	Close()
 }
 
+// Premised is an Image whose backup may lack what could make the real store refuse a request, or change its data.
+type Premised interface {
+	// Premise returns what must hold of the store for an answer that the recording does not vouch for, or "".
+	Premise(r *Request) string
+}
+
 // A State says what an Image is of.
 type State struct {
 	At     int64 // it holds the transactions that had ended by then

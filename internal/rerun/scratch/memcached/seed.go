@@ -96,7 +96,7 @@ func (m *image) Doubt(subject string, at int64) *engine.Doubt {
 	case b == nil || !b.isKnown:
 		return &engine.Doubt{Why: "the recording does not show the first value of " + subject, Remedy: engine.EarlierWindow, Constant: true, Initial: true}
 	case !b.exists && at < b.first-grace && !b.lasts:
-		return &engine.Doubt{Why: subject + " may not have expired yet, since it is first seen to be absent later", Remedy: engine.DeclareLasting, Initial: true}
+		return &engine.Doubt{Why: subject + " may not have expired yet, since it is first seen to be absent later", Remedy: engine.DeclareLasting + "; otherwise " + engine.EarlierWindow, Initial: true}
 	}
 	return nil
 }

@@ -125,7 +125,7 @@ var (
 )
 
 // load runs the output of mysqldump, which may be gzipped. A statement there ends at the end of a line.
-// Until it names a database, it is of the given one. Its scheduled events are not made, but returned.
+// Until it names a database, it is of the given one. Its scheduled events are not made, but returned. They are nil unless it looked for any.
 func (c *client) load(dump, database string) (events []string, err error) {
 	file, err := os.Open(dump)
 	if err != nil {
@@ -149,6 +149,8 @@ func (c *client) load(dump, database string) (events []string, err error) {
 			err = c.useNew(named[1])
 		case statement == "" && strings.HasPrefix(bare, "DELIMITER "):
 			delimiter = strings.TrimSpace(bare[len("DELIMITER "):])
+		case statement == "" && strings.HasPrefix(bare, "-- Dumping events for database"):
+			events = append(events, "")
 		case statement == "" && (bare == "" || strings.HasPrefix(bare, "--")):
 		case strings.HasSuffix(bare, delimiter):
 			if statement += strings.TrimSuffix(bare, delimiter); aboutEvent.MatchString(statement) {

@@ -113,3 +113,16 @@ func TestARightThatNothingShowsIsAGuess(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatADumpMayLackIsAPremise(t *testing.T) {
+	m := &image{tables: map[string]bool{"cases": true, "audit": true}, rights: rights{shown: map[[2]string]bool{}}, runsEvents: true}
+	recorded := meaningOf(m, "insert into cases values (1)")
+	recorded.Answer = packet(1, []byte{okay, 1, 0})
+	m.noteRights(recorded)
+	if shown, other := m.Premise(recorded), m.Premise(meaningOf(m, "insert into audit values (2)")); shown != "" || other != "its account may insert on audit" {
+		t.Errorf("the premises are %q and %q", shown, other)
+	}
+	if m.mayLackEvents = true; m.Premise(recorded) == "" {
+		t.Error("a dump that did not look for events has none")
+	}
+}

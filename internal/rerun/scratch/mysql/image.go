@@ -22,10 +22,10 @@ type image struct {
 	uses     map[string][]string // the words of each view, routine and trigger, and the tables that a foreign key links
 	routines map[string]bool
 	// events has the SQL of each scheduled one, and runsEvents says that the real server may run those. A copy never does.
-	events     []string
-	runsEvents bool
-	doubts     map[string]*engine.Doubt
-	rights     rights
+	events                    []string
+	runsEvents, mayLackEvents bool
+	doubts                    map[string]*engine.Doubt
+	rights                    rights
 	// doubtOfAll is about every table, or nil.
 	doubtOfAll *engine.Doubt
 }
@@ -88,6 +88,7 @@ func (m *image) restore(ctx context.Context, e *Engine, database string) (err er
 	}
 	if m.state.Greeting = withoutChance(s.admin.greeting); e.Dump != "" {
 		m.events, err = s.admin.load(e.Dump, database)
+		m.mayLackEvents = m.events == nil
 	}
 	if err == nil {
 		err = m.readCatalog(s.admin)

@@ -9,7 +9,8 @@ import (
 
 // A copy lets anyone do anything, and the real server may refuse a statement that the recording lacks. So that needs evidence.
 // A snapshot has the accounts. If each that may use a database may write all of it, no right is in doubt. If some may not, the recording
-// must show the same kind of statement on the same table. A dump has no accounts, and the recording must show that kind on some table.
+// must show the same kind of statement on the same table. A dump has no accounts, and the recording must show that kind on some table;
+// unless it shows it on the same one, that is a premise.
 
 // rights are what is known of them.
 type rights struct {
@@ -39,7 +40,7 @@ func (m *image) needs(r *engine.Request) (all [][2]string) {
 		for _, verb := range verbs {
 			all = append(all, [2]string{verb, ""})
 			for _, word := range words {
-				if m.rights.areLimited && m.tables[word] {
+				if m.tables[word] {
 					all = append(all, [2]string{verb, word})
 				}
 			}
@@ -64,10 +65,23 @@ func (m *image) doubtRights(r *engine.Request) *engine.Doubt {
 		return nil
 	}
 	for _, right := range m.needs(r) {
-		if !m.rights.shown[right] && right != [2]string{"select", ""} {
+		if !m.rights.shown[right] && right != [2]string{"select", ""} && (right[1] == "" || m.rights.areLimited) {
 			why := "neither the backup nor the recording shows that its account may " + strings.TrimSpace(right[0]+" "+right[1])
 			return &engine.Doubt{Why: why, Remedy: "give a snapshot, or pull a window that has such a statement"}
 		}
 	}
 	return nil
+}
+
+// Premise is for engine.Premised.
+func (m *image) Premise(r *engine.Request) string {
+	if m.runsEvents && m.mayLackEvents {
+		return "no scheduled event runs, which a dump shows only with --events"
+	}
+	for _, right := range m.needs(r) {
+		if !m.rights.hasAccounts && right[1] != "" && !m.rights.shown[right] {
+			return "its account may " + right[0] + " on " + right[1]
+		}
+	}
+	return ""
 }

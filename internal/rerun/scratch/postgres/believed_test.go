@@ -157,6 +157,15 @@ ALTER TABLE others OWNER TO staff;
 	})
 }
 
+func TestARightThatADumpWithNoOwnersCannotShowIsAPremise(t *testing.T) {
+	b := newBench(t, "create table cases (id int); create table audit (id int);", "select count(*) from cases", "0")
+	for sql, want := range map[string]string{"select id from cases": "", "delete from cases": "its role may delete on cases", "select id from audit": "its role may select on audit"} {
+		if got := b.image.(*image).Premise(b.request(sql)); got != want {
+			t.Errorf("the premise of %s is %q", sql, got)
+		}
+	}
+}
+
 func TestANewStatementHasItsRowsOnlyIfItGivesAKeptColumnAKeptValue(t *testing.T) {
 	b := newBench(t, `create table shipments (id text, depot text); create table trucks (id text, depot text); create view fleet as select * from trucks;`)
 	kept := loaded{b.image.(*image), map[string]*engine.Rows{"trucks": {Columns: []string{"id", "depot"}, Values: []string{"s1", "7"}}}}

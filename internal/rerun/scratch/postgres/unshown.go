@@ -100,8 +100,10 @@ func (m *image) loginOf(c *engine.Conn) login {
 
 // rights are what a dump and a recording show that a login may do.
 type rights struct {
-	granted    map[string][]string // by table, in lower case; a table that is not listed allows everything
-	statements map[string]bool     // those that the real server took from it
+	granted map[string][]string // by table, in lower case; a table that is not listed allows everything
+	// shown is for the tables of which the dump has neither owner nor grants. It has the verbs that the real server took on each.
+	shown      map[string][]string
+	statements map[string]bool // those that the real server took from it
 }
 
 // listRights gives each table and view with its owner, whether it has any grant, and what is granted to a role that the copy made a superuser.
@@ -113,10 +115,11 @@ const listRights = `select lower(relname), relowner::regrole, relacl is not null
 func (m *image) findRights(s *server) error {
 	m.rights = map[login]*rights{}
 	named := map[login]map[string]bool{} // the words of the statements that the real server took
+	taken := map[login][][]string{}      // and those statements
 	for _, c := range m.recording.Conns {
 		who := m.loginOf(c)
 		if m.rights[who] == nil {
-			m.rights[who], named[who] = &rights{map[string][]string{}, map[string]bool{}}, map[string]bool{}
+			m.rights[who], named[who] = &rights{map[string][]string{}, map[string][]string{}, map[string]bool{}}, map[string]bool{}
 		}
 		for _, r := range c.Requests {
 			if r.IsAboutData() && !r.Unanswered && !m.rights[who].statements[r.Statement] && errorIn(r.Answer) == nil {
@@ -124,6 +127,7 @@ func (m *image) findRights(s *server) error {
 				for _, word := range detailOf(r).words {
 					named[who][word] = true
 				}
+				taken[who] = append(taken[who], wordsIn(r))
 			}
 		}
 	}
@@ -143,6 +147,8 @@ func (m *image) findRights(s *server) error {
 		for _, t := range tables {
 			if !actsAs[t[1]] && (t[2] == "t" || t[1] != superuser) {
 				has.granted[t[0]] = strings.Fields(t[3])
+			} else if t[2] == "f" && t[1] == superuser {
+				has.shown[t[0]] = verbsOn(t[0], taken[who])
 			}
 		}
 	}
@@ -163,7 +169,7 @@ func (m *image) doubtRights(r *engine.Request) *engine.Doubt {
 		m.catalog.involvesBy(own, m.catalog.triggers, func(words []string) bool {
 			// The server checks a statement's rights whatever its rows, but those of a function or a trigger only as it runs.
 			if !has.statements[strings.TrimPrefix(r.Statement, "prepare "+detailOf(r).parse.Query+";")] || !slices.Equal(words, own) {
-				lacking = max(lacking, has.lacking(words))
+				lacking = max(lacking, lackingRight(has.granted, words))
 			}
 			return false
 		})
@@ -174,14 +180,40 @@ func (m *image) doubtRights(r *engine.Request) *engine.Doubt {
 	return &engine.Doubt{Why: "it may need the right to " + lacking + ", which the dump does not show its role to have", Remedy: "use a base backup, or the output of pg_dumpall"}
 }
 
-// lacking names a right that some words may need and that is not granted, or returns "".
-func (has *rights) lacking(words []string) string {
+// Premise is for engine.Premised.
+func (m *image) Premise(r *engine.Request) (premise string) {
+	for who, has := range m.rights {
+		if right := lackingRight(has.shown, wordsIn(r)); right != "" && (len(r.Conn.Requests) == 0 || who == m.loginOf(r.Conn)) {
+			premise = max(premise, "its role may "+right)
+		}
+	}
+	return premise
+}
+
+// verbsOn returns the rights that some statements may have needed on a table.
+func verbsOn(table string, statements [][]string) (verbs []string) {
+	for _, words := range statements {
+		if slices.Contains(words, table) {
+			verbs = union(verbs, verbsIn(words))
+		}
+	}
+	return verbs
+}
+
+func verbsIn(words []string) []string {
+	return slices.DeleteFunc([]string{"select", "insert", "update", "delete", "truncate", "alter", "drop"}, func(verb string) bool {
+		return !slices.Contains(words, verb) && (verb != "select" || !intersects(words, []string{"where", "returning"}))
+	})
+}
+
+// lackingRight names a right that some words may need and that is not among those of its table, or returns "".
+func lackingRight(byTable map[string][]string, words []string) string {
 	for _, table := range words {
-		granted, isLimited := has.granted[table]
-		for _, verb := range []string{"select", "insert", "update", "delete", "truncate", "alter", "drop"} {
-			isNeeded := slices.Contains(words, verb) || verb == "select" && intersects(words, []string{"where", "returning"})
-			if isLimited && isNeeded && !slices.Contains(granted, verb) {
-				return verb + " on " + table
+		if granted, isLimited := byTable[table]; isLimited {
+			for _, verb := range verbsIn(words) {
+				if !slices.Contains(granted, verb) {
+					return verb + " on " + table
+				}
 			}
 		}
 	}

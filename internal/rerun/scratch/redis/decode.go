@@ -20,8 +20,9 @@ const existenceOf = "the existence of "
 type decoder struct {
 	image              *image
 	protocol, database string
-	queuing            bool           // between MULTI and EXEC
-	picks              bool           // one of the queued commands does
+	queuing            bool // between MULTI and EXEC
+	picks              bool // one of the queued commands does
+	hasUser            bool
 	transaction        engine.Meaning // the sum of the watched keys and the queued commands
 }
 
@@ -30,6 +31,7 @@ type detail struct {
 	args     []string
 	keys     []string
 	database string
+	isOfUser bool // its connection has logged in by name
 	queued   bool
 	blocks   bool
 	writes   bool
@@ -80,7 +82,8 @@ var (
 
 func (d *decoder) decode(r *engine.Request) {
 	args := arguments(r.Bytes)
-	detail := &detail{args: args, database: d.database}
+	d.hasUser = d.hasUser || namesUser(args)
+	detail := &detail{args: args, database: d.database, isOfUser: d.hasUser}
 	r.Meaning = engine.Meaning{Detail: detail}
 	if len(args) == 0 {
 		r.Text, r.Unsupported = "a request", "is not a command of Redis"

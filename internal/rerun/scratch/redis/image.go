@@ -38,6 +38,7 @@ type image struct {
 	lingers    map[string]int64      // until when each may have held a value that its first use does not show, or 0
 	counters   map[string]bool       // with no snapshot, those that were 0 or did not exist; see existenceOf
 	picked     map[string]string     // by subject, a recorded script or transaction that wrote it after a random pick
+	users
 
 	mu             sync.Mutex
 	reference      *server // is asked about commands, and holds no data that a rerun sees
@@ -123,7 +124,7 @@ func (m *image) restore(ctx context.Context, snapshot string, latest int64) (err
 }
 
 func (m *image) decodeRecording() {
-	m.undeclared, m.picked = "", map[string]string{}
+	m.undeclared, m.picked, m.taken = "", map[string]string{}, map[string]bool{}
 	parallel.For(len(m.recording.Conns), func(i int) {
 		d := m.newDecoder(m.recording.Conns[i], nil)
 		for _, r := range m.recording.Conns[i].Requests {
@@ -134,6 +135,7 @@ func (m *image) decodeRecording() {
 		for _, r := range c.Requests {
 			r.StoreClock = streamClock(r)
 			m.notePicked(r)
+			m.noteUser(r)
 			if isScript(r.Statement) && !m.declaresKeys(detailOf(r).args) {
 				m.undeclared = r.Text
 			}
