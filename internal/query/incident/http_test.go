@@ -1,6 +1,8 @@
 package incident
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -40,6 +42,32 @@ func TestRivalsThatNowShareAReplicaDoNotPass(t *testing.T) {
 	inc.Baseline.Spreads = inc.spreadsOf(servedBy("a", "b"))
 	if swapped, one, shared := inc.gathered(servedBy("b", "a")), inc.gathered(servedBy("a")), inc.gathered(servedBy("a", "a")); swapped != "" || one != "" || shared == "" {
 		t.Errorf("the doubts are %q if they swap, %q if only one comes, and %q if both reach one", swapped, one, shared)
+	}
+}
+
+// A mutex in one replica keeps apart the rivals that share it, and no others.
+func TestABuildNeverPassesBecauseItsRivalsAreSpreadOtherwise(t *testing.T) {
+	for seed := range uint64(200) {
+		rng, inc, services := rand.New(rand.NewPCG(seed, 0)), new(Incident), map[string]string{}
+		for i := range 2 + rng.IntN(3) {
+			inc.Processes, services[fmt.Sprint(i)] = append(inc.Processes, Process{Command: rerun.Command{Name: fmt.Sprint(i), Service: "desk"}}), "desk"
+		}
+		rivals := 2 + rng.IntN(2)
+		spread := func() (r *run, races bool) {
+			r = &run{Account: &verdict.Account{InStory: map[format.EventID]bool{{}: true}}, services: services}
+			for range rivals {
+				name := fmt.Sprint(rng.IntN(len(services)))
+				r.Said = append(r.Said, inspect.Message{Event: inspect.Event{Process: name, Kind: inspect.Deliver, Method: new("POST /buy")}})
+				races = races || name != r.Said[0].Process
+			}
+			return r, races
+		}
+		recorded, racedLive := spread()
+		played, races := spread()
+		inc.Baseline.Spreads = inc.spreadsOf(recorded)
+		if doubt := inc.gathered(played); racedLive && !races && doubt == "" || inc.gathered(recorded) != "" {
+			t.Errorf("seed %d: the doubt is %q", seed, doubt)
+		}
 	}
 }
 
