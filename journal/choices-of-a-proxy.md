@@ -17,5 +17,5 @@ One retry with two replicas takes 3 controls, with three replicas 5, and two ret
 A control that agrees must itself have no guess that reaches the symptom. With no hang-up the first attempt goes on, and may ask a store something new.
 
 **Only an extra request is a choice:** one that repeats another, follows one that its client gave up on, or is one more of the story's than the recording has.
-A story of five calls that have only moved, through three replicas each, would need 243 runs. So a request that stands for a recorded one keeps the one control that reverses all such picks. Up to three more send only the story's requests that have passed others to each other replica. These are samples, which remains a limit.
+A story of five calls that have only moved, through three replicas each, would need 243 runs. So a request that stands for a recorded one keeps the one control that reverses all such picks. Up to twelve more send only the story's requests that have passed others to each other replica. These are samples, which remains a limit.
 A request of the story that finds the replicas otherwise busy is varied too, since a proxy may balance by load. A new connection to a port that several processes share is a choice.

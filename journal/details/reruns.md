@@ -7,7 +7,7 @@ These are the thresholds and rare cases behind [rerun.md](../../docs/rerun.md) a
 - **A guess may have reached the symptom.** [Guesses](../../docs/rerun.md#guesses) spread to the processes that the guesser sends requests to, answers, or shares an outside server with. For `cured` they count until the story is over, and for `absent` until the end.
 - **The symptom may only be hidden.** For `cured` and `absent`, the delayed message must arrive, the story's requests must be answered, and no body that cannot be decompressed may hide it. For `cured`, the rerun must also last until the symptom's time plus the delay,
   and the check that raised it, such as an audit or a periodic sweep, must run on the finished story.
-- **A control disagrees.** With a delay of 1 µs the rerun must match the recording. With the delay 2 ms shorter and 2 ms longer, it must match the verdict. So it must if outside clients open new connections instead of waiting, proxies pick other replicas, queries take as long as on the copy, early ones are not kept back, a time zone that was never read is not UTC, and a slow sync was the disk's doing. With no symptom, it must also hold if a store or a proxy has [a limit that nothing rules out](../../docs/scratch.md#limits-that-nothing-shows).
+- **A control disagrees.** With a delay of 1 µs the rerun must match the recording. With the delay 2 ms shorter and 2 ms longer, it must match the verdict. So it must if outside clients open new connections instead of waiting, proxies pick other replicas, queries take as long as on the copy, early ones are not kept back, unsorted rows come in another order, a time zone that was never read is not UTC, and a slow sync was the disk's doing. With no symptom, it must also hold if a store or a proxy has [a limit that nothing rules out](../../docs/scratch.md#limits-that-nothing-shows).
   For `cured`, it must also hold if an audit that raised the symptom is delayed as much. A request of another method that follows the delayed calls is taken for an audit, unless it is the story's first event, or a control shows that its going first changes what the delayed request prints or replies.
 - **The fleet was overloaded:** a process stood still, with work waiting, for three quarters of a second.
 
@@ -63,7 +63,7 @@ A pool can ping and prepare statements with no guess. A connection to PostgreSQL
 | Between two recorded processes | In a rerun |
 |---|---|
 | A firewall, or a translated server's address | The connection is carried, in any protocol, if [its two ends are linked](order.md#connections-with-no-tags). |
-| A proxy, or NAT of both addresses, for HTTP or gRPC in the clear | Each request and reply is passed on with its recorded latency, so a caller's timeout and retry really happen. A new request is rewritten like a recorded one for the same method, host and path, ids aside, and goes to the same server. A reply gets the edits that the recorded one got, but for compression, and is passed on in pieces if that was. The proxy hangs up on the server when its client does, and queues nothing. |
+| A proxy, or NAT of both addresses, for HTTP or gRPC in the clear | Each request and reply is passed on with its recorded latency, less any pause that belongs to another time, so a caller's timeout and retry really happen. A new request is rewritten like a recorded one for the same method, host and path, ids aside, and goes to the same server. A reply gets the edits that the recorded one got, but for compression, and is passed on in pieces if that was. The proxy hangs up on the server when its client does, and queues nothing. |
 | Any other: with TLS, for another protocol, or from one version of HTTP to another | Each side reads what it read in the recording. That is a guess once the change has reached the other. |
 
 These are guesses: which replica gets a new or reordered request, which a control tests; whatever follows a retry or a timeout of the proxy's own in the recording; a stream that began before the checkpoint; a longer wait for a route, more requests at once, or a higher rate, than the recording shows the proxy passing or [its limits](../../docs/scratch.md#declarations) allow; a 5xx or an `UNAVAILABLE` that the recording never has it pass on; an edit that depends on the reply; and a server that gives no reply.

@@ -18,7 +18,9 @@ type control struct {
 	guess  *window.Doubt // that it tests
 
 	testsAudit bool
-	isByChance bool // another machine may not have asked for it, so it is listed only if it disagrees
+	// isAnotherWorld says that the real run may be this one. It then proves nothing if its own outcome rests on a guess.
+	isAnotherWorld bool
+	isByChance     bool // another machine may not have asked for it, so it is listed only if it disagrees
 	// examine, if set, may object to a run that agrees about the symptom.
 	examine func(*run) *objection
 }
@@ -54,9 +56,8 @@ func (e *experiment) controls() []control {
 		}
 		all = append(all, c)
 	}
-	const mostReplicas = 3
-	for n := range min(e.report.MovedWays, mostReplicas) {
-		c := control{change: e.change, shows: shows, remedy: "apply the change live, with the real proxy"}
+	for n := range e.report.MovedWays {
+		c := control{change: e.change, shows: shows, remedy: "apply the change live, with the real proxy", isAnotherWorld: true}
 		c.change.Imposed.MovedTo, c.change.Label = n+1, fmt.Sprintf("the same change, if only the requests that have moved go to other replicas (%d of %d)", n+1, e.report.MovedWays)
 		all = append(all, c)
 	}

@@ -69,3 +69,13 @@ func (t *Tempo) LastLongStep(b Burst) int64 {
 	}
 	return t.longSteps[i-1].until
 }
+
+// LongBursts returns the bursts between two times in which a process stood still in the middle of its work, for at least some µs.
+func (t *Tempo) LongBursts(from, to, least int64) (all []Stall) {
+	for _, s := range t.longSteps {
+		if from <= s.until && s.woke <= to && s.until-s.woke >= least && t.Stalled(s.woke, s.until) >= least {
+			all = append(all, Stall{s.woke, s.until})
+		}
+	}
+	return all
+}

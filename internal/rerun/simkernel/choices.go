@@ -201,9 +201,7 @@ func (t *talk) pickReplica(r passage, write *abi.Record) (to *baseline.Opening) 
 				to = others[0]
 			} else if passes && (r.isOfStory || w.Story == "") {
 				others = x.distinct(w, others)
-				if x.diverted || len(others) > 1 { // or else Options.Alternative does the same
-					w.outcome.MovedWays = max(w.outcome.MovedWays, len(others))
-				}
+				w.outcome.MovedWays = max(w.outcome.MovedWays, len(others))
 				if n := w.Imposed.MovedTo; n > 0 {
 					to = others[min(n, len(others))-1]
 				}

@@ -125,6 +125,8 @@ type Outcome struct {
 	Guesses []Guess `json:"-"`
 	// Neighbours are groups of processes that may affect each other through an outside server.
 	Neighbours [][]format.ProcessID `json:"-"`
+	// Standstills are the recorded ones of 0.1 s or more, in the middle of some work, that a process would have come to after it left its log.
+	Standstills []Standstill `json:"-"`
 	// Refusals are the times at which a service refused a connection, since it was being restarted on another build.
 	Refusals []int64 `json:"-"`
 	// NotAdvanced are the advances whose messages did not come early.
@@ -149,6 +151,12 @@ type Outcome struct {
 	Unseen Unseen `json:"-"`
 	// Repeatable has the recorded deliveries that Options.Repeats can name.
 	Repeatable map[format.EventID]bool `json:"-"`
+}
+
+// A Standstill is from when a process woke for some work until it went on.
+type Standstill struct {
+	baseline.Stall
+	Departure
 }
 
 // A Departure is a process leaving its log.
@@ -279,6 +287,9 @@ func (w *World) conclude() *Outcome {
 		p.doubtSpellings()
 		if p.reportUnmetExpectations(); p.leftLog {
 			o.Departures = append(o.Departures, p.departure)
+			for _, s := range p.Tempo.LongBursts(p.departure.Time.UnixMicro(), w.until, longWait) {
+				o.Standstills = append(o.Standstills, Standstill{s, p.departure})
+			}
 		}
 		o.Guesses = append(o.Guesses, p.guesses()...)
 		o.Choices = append(o.Choices, p.listChoices()...)
