@@ -6,6 +6,6 @@ State: fixed
 **How it showed.** A race behind a declared proxy was once `absent`, and `caused` before and after. It was repeated with one pause of 0.2 to 0.6 s, at a seeded time, of the client, HAProxy or the server. The same pause was made in the recording and in two live runs with the delay. Ten confirmed verdicts of 46 differed from those runs; every one had a pause of the proxy or the server.
 **Cause.** A relayed message took as long as the recorded one that it was like. If a pause had held that one up, the hold moved with the message. And a message that moved into the pause was not held.
 **Fix.** A message that has moved by 20 ms or more takes the quickest time on its way, and waits for any hold that the recording has at its new time. It is a guess if a hold of 0.5 s may have begun by then, as on a direct link.
-**Result.** Nine of the ten windows now give the live outcome. In the tenth the pause met nothing in the recording, so no rerun can know of it. NEWSEEDS
+**Result.** Nine of the ten windows now give the live outcome. In the tenth the pause met nothing in the recording, so no rerun can know of it.
 **Test.** `TestAPauseHoldsUpTheMessagesOfItsOwnTime`.
 **Cost.** None. The windows of the first sightings were not kept, so it is not proved that they had this cause.
