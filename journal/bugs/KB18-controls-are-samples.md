@@ -11,5 +11,5 @@ State: partly fixed
 - A proxy's unknown timeout is tried once between every two of its server's timers. A server that compares clocks when it is hung up on can tell times between those apart. No finite number of controls covers that, so only declaring the timeout does.
 - A bystander's first miss in memcached is kept back for up to 50 ms, and the key may really have expired then. Making that a condition was rejected on paper: drift alone does it in [six verdicts of eight](../premises.md#a-bystanders-cache-miss).
 
-**Test.** `TestAProxysPickIsAsRecordedOrIsTried`.
+**Test.** `TestAProxysPickIsAsRecordedOrIsTried`; for what is left, `TestKnownIssueAKeyMayExpireWhileARequestIsKeptBack`.
 **Cost.** One more run with two replicas, and up to nine more with many.
