@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -34,10 +36,8 @@ With --listen, an editor attaches instead, over DAP; so can 'dlv connect'. See d
 			follow := target.Follow
 			target.Follow = func(ctx context.Context) error {
 				err := follow(ctx)
-				if at := &state.Event.Event; err == nil && lacksLater(in.Window, at.Segment) {
-					fmt.Fprintf(a.stderr, "%s followed its recording exactly, as far as that has been fetched. Leave out --offline for the rest.\n", at.Process)
-				} else if err == nil {
-					fmt.Fprintf(a.stderr, "The window has no more of %s. It followed its recording exactly.\n", state.Event.Process)
+				if err == nil {
+					fmt.Fprintln(a.stderr, whyItEnded(in.Window, state.Event.Segment))
 				} else if ctx.Err() == nil {
 					fmt.Fprintln(a.stderr, err)
 				}
@@ -60,12 +60,33 @@ With --listen, an editor attaches instead, over DAP; so can 'dlv connect'. See d
 	return cmd
 }
 
-// lacksLater reports whether a lazy window has yet to fetch what follows on the segments that a process runs through from one.
-func lacksLater(w *window.Window, s *window.Segment) bool {
+// whyItEnded says why a process that has been followed exactly from a segment goes no further.
+func whyItEnded(w *window.Window, s *window.Segment) string {
+	const exactly = "It followed its recording exactly."
 	for s.Next != nil {
 		s = s.Next
 	}
-	return w.IsLazy() && !w.Holds(s)
+	p := s.Process
+	if w.IsLazy() {
+		plan, err := w.SharedPlan()
+		if err != nil || !w.Holds(s) {
+			return fmt.Sprintf("No more of %s has been fetched, as with --offline. %s", p.Name, exactly)
+		}
+		p = cmp.Or(plan.SegmentsByID()[s.ID()], s).Process
+	}
+	later := slices.DeleteFunc(slices.Clone(p.Segments), func(other *window.Segment) bool { return other.First <= s.First })
+	if len(later) == 0 {
+		return fmt.Sprintf("The window has no more of %s. %s", p.Name, exactly)
+	}
+	why := "a gap in its recording begins"
+	if !later[0].IsExact() && later[0].First == s.Last+1 {
+		why = "it goes on at the messages level"
+	}
+	text := fmt.Sprintf("%s cannot be followed past %v, where %s. %s", p.Name, p.Event(s.Last), why, exactly)
+	if i := slices.IndexFunc(later, (*window.Segment).IsExact); i >= 0 {
+		text += fmt.Sprintf(" To go on, debug it from %v, where it is exact again.", p.Event(min(later[i].Checkpoint+1, later[i].Last)))
+	}
+	return text
 }
 
 func (a *app) announceDebugger(address net.Addr) {
