@@ -114,6 +114,11 @@ func (a *app) hunt(q historyQuestion) (inspect.Search, inspect.Hunt, trace.Fetch
 
 // coldHistory tells a history that begins with no window, and leaves one in a folder. It sets lazy to that.
 func (a *app) coldHistory(ctx context.Context, c *catalog.Catalog, q historyQuestion, dir string, lazy **window.Window) error {
+	return c.DespiteLosses(func() error { return a.searchFleet(ctx, c, q, dir, lazy) })
+}
+
+// searchFleet is one attempt at a coldHistory.
+func (a *app) searchFleet(ctx context.Context, c *catalog.Catalog, q historyQuestion, dir string, lazy **window.Window) error {
 	a.searching = c
 	doing, done := a.steps(ctx)
 	defer done()

@@ -31,6 +31,30 @@ type destroyedChunks struct {
 func (d *destroyedChunks) Error() string { return d.first.Error() }
 func (d *destroyedChunks) Unwrap() error { return d.first }
 
+// DespiteLosses calls a function that plans and fetches, and again as long as that fails for chunks that it is the first to find destroyed.
+// Their time is then judged without them.
+func (c *Catalog) DespiteLosses(read func() error) error {
+	c.destroyed = map[format.Hash]bool{}
+	defer func() { c.destroyed = nil }()
+	for {
+		if err := read(); c.noteLoss(err) == nil {
+			return err
+		}
+	}
+}
+
+// noteLoss adds to c.destroyed the chunks that an error names, and returns that error if any was not known.
+func (c *Catalog) noteLoss(err error) *destroyedChunks {
+	found, ok := errors.AsType[*destroyedChunks](err)
+	if !ok || !slices.ContainsFunc(found.names, func(name format.Hash) bool { return !c.destroyed[name] }) {
+		return nil
+	}
+	for _, name := range found.names {
+		c.destroyed[name] = true
+	}
+	return found
+}
+
 // reportTimeout bounds the reporting of the chunks that a fetch has found destroyed.
 const reportTimeout = 30 * time.Second
 

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/api"
+	"reprise.dev/reprise/internal/store/caches"
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/recorder/recordertest"
 	"reprise.dev/reprise/internal/store/retention"
@@ -147,6 +149,22 @@ func testAPullReportsTheChunksThatItFindsGone(t *testing.T) {
 	}
 }
 
+func TestASearchThatIsTheFirstToFindAChunkGoneListsAGap(t *testing.T) {
+	recordertest.InVirtualTime(t, func(t *testing.T) {
+		p := newPastNaming(t, format.Hash{3})
+		p.caches = frameless{}
+		dir := filepath.Join(t.TempDir(), "story")
+		err := p.DespiteLosses(func() error {
+			_, err := p.Widen(t.Context(), &Widening{Request: Request{Dir: dir}, Around: p.at(5.5), Within: time.Minute, Gap: 5 * time.Second}, 0, 0)
+			return err
+		})
+		must.Do(t, err)
+		if gaps := must.Get(window.Open(dir)).Missing; !strings.Contains(fmt.Sprint(gaps), chunkDestroyed) {
+			t.Errorf("the gaps are %v", gaps)
+		}
+	})
+}
+
 func TestAPullReportsAChunkThatOnlyTheArchiveHad(t *testing.T) {
 	s := newSite(t, "us")
 	s.record("us", "host", 0, 10)
@@ -261,4 +279,11 @@ func TestAWindowIsReplacedOnlyOnceAllThatItHoldsIsReadAgain(t *testing.T) {
 			t.Errorf("repeating a history whose window has fetched the rest of its time: %v", err)
 		}
 	})
+}
+
+// frameless are hosts that are not searched, and give no frame.
+type frameless struct{ caches.Source }
+
+func (frameless) Frames(context.Context, *format.Process, []format.Run) ([][]byte, error) {
+	return nil, nil
 }
