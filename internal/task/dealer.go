@@ -98,10 +98,11 @@ type Options struct {
 
 // A Dealer runs the tasks of one command. It is safe for concurrent use, and must be closed.
 type Dealer struct {
-	options Options
-	pool    Pool // or nil
-	here    *Site
-	job     Job // for the tasks that run here
+	options  Options
+	pool     Pool // or nil
+	here     *Site
+	job      Job  // for the tasks that run here
+	isOnward bool // a task on a worker has made it
 
 	shared *sync.Map // []byte by format.Hash, and *window.Window by WindowRef
 	said   sync.Map

@@ -209,3 +209,38 @@ func TestAWorkerThatHasFailedToLeadLeadsNoMore(t *testing.T) {
 		}
 	})
 }
+
+func TestATaskThatKillsItsWorkersDoesNotRunWhereThatWouldSpread(t *testing.T) {
+	for name, c := range map[string]struct {
+		isOnward, runs bool
+		notHere        error
+	}{"a command": {runs: true}, "a leader": {isOnward: true}, "a command with no room": {notHere: errors.New("it is too large")}} {
+		synctest.Test(t, func(t *testing.T) {
+			pool := newPool(t, "us-1", "us-2", "us-3", "us-4")
+			for _, w := range pool.workers {
+				w.behave(dies)
+			}
+			d := NewDealer(Options{Connect: func(*Dealer) Pool { return mortalPool{pool} }})
+			defer d.Close()
+			d.isOnward = c.isOnward
+			if _, err := square.One(t.Context(), d, Task[sleeping]{Args: sleeping{For: time.Minute}, NotHere: c.notHere}); (err == nil) != c.runs {
+				t.Errorf("the dealer of %s gives %v", name, err)
+			}
+		})
+	}
+}
+
+// A mortalPool loses each worker once that has ended a task.
+type mortalPool struct{ *fakePool }
+
+func (p mortalPool) View() (View, <-chan struct{}) {
+	view, _ := p.fakePool.View()
+	for i, w := range p.workers {
+		w.mu.Lock()
+		if w.ended {
+			view.Workers[i].State = Silent
+		}
+		w.mu.Unlock()
+	}
+	return view, nil
+}

@@ -9,6 +9,12 @@ type Onward interface {
 	Onward(seen map[string]State, say func(string)) *Dealer
 }
 
+// IsOnWorker reports whether the task runs on a worker, and not in its command's process.
+func (e *Env) IsOnWorker() bool {
+	_, isLocal := e.job.(localJob)
+	return !isLocal
+}
+
 // Fleetwide returns a Dealer of the workers that the task's command has. It must not be closed. Its tasks borrow their keys
 // from that command, share what is kept with its other tasks, and run in this process if no worker can have them.
 // Ask for it early, since it takes some round trips to connect. Tasks are dealt onward twice at most, and then get their Dealer.
@@ -20,7 +26,7 @@ func (e *Env) Fleetwide() *Dealer {
 			e.onward = job.dealer
 		case Onward:
 			if d := job.Onward(e.seen, func(text string) { fmt.Fprintln(e.Notes, text) }); d != nil {
-				e.onward, d.runs, d.moves = d, &e.dealing, &e.moves
+				e.onward, d.runs, d.moves, d.isOnward = d, &e.dealing, &e.moves, true
 				e.atEnd(func(error) { d.Close() })
 			}
 		}

@@ -3,6 +3,7 @@ package task
 import (
 	"fmt"
 	"math"
+	"strings"
 )
 
 // A task that needs more memory than a machine has is not given to it, since it would find that out only once it had fetched its data.
@@ -39,9 +40,16 @@ func (r *run) refusalHere(view View, it *item) error {
 		}
 		return &refusal
 	}
-	if it.notHere != nil && it.failure != nil {
+	lost := fmt.Errorf("task %s was cut short %d times, on %s; it may need more memory than those workers have", it.name, it.losses, strings.Join(it.lostOn, ", "))
+	if it.notHere != nil && (it.failure != nil || it.losses >= maxLosses) {
 		r.dealer.SayOnce("no room", "No worker could do that, and it is not tried on this machine: %v.", it.notHere)
+		if it.failure == nil {
+			return lost
+		}
 		return it.failure
+	}
+	if r.dealer.isOnward && len(it.lostOn) >= maxLosses { // it would end this worker too, and then each that leads in its place
+		return lost
 	}
 	return nil
 }

@@ -50,7 +50,8 @@ type item struct {
 	attempts []*attempt // those under way
 	excluded []string   // the workers that it may not go to
 	losses   int
-	needs    NoRoom // the most that a worker has refused
+	lostOn   []string // the workers of those, each once
+	needs    NoRoom   // the most that a worker has refused
 	failures int
 	failure  *Failure // the latest
 	untold   []string // the failures that the user hears of only if another machine succeeds
@@ -303,7 +304,9 @@ func (r *run) conclude(a *attempt) error {
 	case a.on.Worker == r.here.Worker:
 		return a.err
 	case !failed:
-		it.losses++
+		if it.losses++; !slices.Contains(it.lostOn, name) {
+			it.lostOn = append(it.lostOn, name)
+		}
 		r.dealer.SayOnce("lost "+name, "Worker %s was lost, and its tasks are dealt again: %v", name, a.err)
 	case failure.Mistaken && it.isMistaken():
 		return failure

@@ -73,6 +73,7 @@ type fakeWorker struct {
 	mu        sync.Mutex
 	behaviour behaviour
 	ran       int
+	ended     bool // some task
 }
 
 func (w *fakeWorker) behave(b behaviour) {
@@ -86,6 +87,11 @@ func (w *fakeWorker) Run(ctx context.Context, call Call, l Listener) (Outcome, e
 	b := w.behaviour
 	w.ran++
 	w.mu.Unlock()
+	defer func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.ended = true
+	}()
 	switch b {
 	case frozen, hangs:
 		<-ctx.Done()
