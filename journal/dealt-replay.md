@@ -37,7 +37,7 @@ I listed every use that the replay makes of the window beyond the segment itself
 | Whether it is its process's last, for the state's digest | A task gives the digest whenever no checkpoint follows, and the command drops it. |
 | Its senders, if a frame is gone | It is run again with them. Those that share a sender are one task. |
 | Whether a write that was flagged as unmade was read or confirmed | With fewer logs the answer can only be "unconfirmed" more often. So only that answer is checked again, with the logs that could change it. No such outcome is stored, since another window may end before the read. |
-| That its readers got its bytes | This is **not** checked across tasks; see below. |
+| That its readers got its bytes | [Their lists are compared](#senders-and-readers). |
 
 A divergence is repeated on another machine. If that one is exact, the replay is exact: every write and the final memory matched, which no fault of the first machine can undo. The report still names the first worker and what it found.
 Only the earliest is repeated at first, since a fleet that diverges everywhere would otherwise replay twice.
@@ -97,13 +97,21 @@ One run of the fleet's test had 24 checkpoints verified on workers, and 21 in th
 The window ended 0.27 s after a round of checkpoints, and was pulled as soon as it was sealed. A seal does not wait for an image that it can do without, so three were not there yet, and `open` came later.
 Both reports are true. The tests now compare with a pull that is made after later time is sealed.
 
+## Senders and readers
+
+A write is verified against its live digest, and a reader against its next checkpoint. But a reader that runs alone takes its bytes from the cache, so a tag that named the wrong write showed only in a pulled window.
+
+| Option | What was found |
+|---|---|
+| A sum for each pair of processes | Tried as a prototype. It raises false alarms on sound recordings: in 30 s of 15 processes, 17 of 180 pairs differed, which were of 11 of the 15 senders. The cause was 8 of 1,872 writes that were not read in the window, and 9 that were read there and written before it. Replaying those pairs would replay most senders again. |
+| A second round on logs alone, in which each sender's host checks its readers' lists | It sends less through the leader, 600 MB by estimate, but fetches every log again and adds a round. |
+| **Each outcome lists its writes and its cached reads, and the leader compares them** | Chosen. A write that nobody read is in no reader's list, so it raises nothing. The lists are stored with the outcome, so a recalled segment is compared too. |
+
+A reader puts each write together again, so it does not matter how reads divide it. The hash has 24 bits, which miss one wrong tag in 16 million.
+A difference is never the verdict, since a write may have been read only in part. The two segments are then replayed in one task, where the sender checks each cached read, as in a window pulled with `--reads`.
+
 ## What is left
 
-- **Senders and readers are not compared across tasks.** A write is verified against its live digest, and a reader against its next checkpoint, but a tag that named the wrong write would show only in a pulled window.
-  A sum for each pair of processes would need a hash that does not depend on how reads divide a write, and would have to leave out what was never read.
-  That was tried as a prototype: each reader put its writes together again, and both sides summed a hash of each write's number, size and checksum. It raises false alarms on sound recordings. In 30 s of 15 processes, 17 of 180 pairs differed, which were of 11 of the 15 senders; in the tests' relay, 2 of 6.
-  The cause was 8 of 1,872 writes that were not read in the window, and 9 that were read there and written before it. No write was read only in part. So a sum cannot be the verdict, and replaying the pairs that differ would replay most senders again.
-  What is left to try is a second round on logs alone: each reader returns the number, size and checksum of the writes that it read, about 6 bytes each, and a task for each sender's host compares those with its log. That reads every log twice, and by estimate sends 600 MB through the leader at full size.
 - **A check needs the ordered plan on the command's machine,** about 8 B a message, and sends each epoch's tables to as many as three workers. That is several percent of the window, against an aim of 1%. The tables should go from the tasks that order to those that check.
 - **Weights are counts of events.** A service that computes has few, and so is dealt late. The summaries could carry each run's CPU time.
 - **A divergence is reported when all is done.** Later epochs could be cancelled.

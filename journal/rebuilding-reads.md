@@ -31,4 +31,19 @@ The same fallback serves for all that is rare. A sender that diverges, a read th
 
 **The ten seconds.** SH1 takes 10 s more than its control. Its window ends before the host is lost, so the plan does not show the loss, and the first round waits out `patientTimeout` on the frozen host. Once all of a segment's reads are rebuilt, its host is not asked again. At first no host that was taken for lost was asked again, but a cluster that is only cut off at the window's end looks lost too, and all its processes would then have run at once.
 
-**Not done.** An epoch that no cache has still needs one machine with the fleet's memory, and its frames are not stored. Whoever deals holds the rebuilt bytes, so a round of a replay rebuilds at most 30 million events. None of this has run at full size.
+## An epoch that no cache has
+
+It still needs one machine with the fleet's memory, but only once. Any task that replays a segment in the place of its frames stores all that the segment read, on the recorders of the segment's own cluster. Every task first asks for such reads, and a probe that finds no frames asks too. So a restored segment runs alone, and supplies its readers, like one that has its frames.
+
+| Option | What was found |
+|---|---|
+| A task of its own that replays the epoch and stores, before any other | One code path, but a `replay` or a `history` would run the epoch twice. It is used only for a lazy window, whose own replay is on a machine that may be small. |
+| An observer that gathers the reads | An observer changes a replay: it goes on past a data race, and shows every body. The task's own loop keeps them instead. |
+| A frame for each run, as a second source of frames | 144,000 results for an epoch, and a part that was never cached has no name to ask by. |
+| Send the stored reads through the leader, as rebuilt ones are | 5 GB for an epoch, for each search of it. |
+
+A replay takes a missing read for damage, so stored reads say how far they reach. A plan that is not cut lists more events than its task will have, so the reach is a time as well as an event. A segment with uploaded frames is not stored, since another plan may not know of the upload.
+
+On the hosts, [what a replay needs now outlasts the rest](../docs/cache.md#size), so this should be rare. A frame that has no small one, because that would be over half its size, goes in the lasting files whole. Writing it twice would have cost the agent up to twice the encryption.
+
+**Not done.** A command with no workers stores nothing. The recorders keep about seven such epochs of the full fleet, by estimate. Whoever deals holds the rebuilt bytes, so a round of a replay rebuilds at most 30 million events. None of this has run at full size.

@@ -114,6 +114,7 @@ var leadReplay = task.Define("replay.lead", func(ctx context.Context, env *task.
 	if err != nil {
 		return nil, failureOf(err)
 	}
+	verdict.FoundByDealer = verdict.FoundByDealer && env.IsOnWorker()
 	return json.Marshal(verdict)
 })
 
@@ -145,7 +146,32 @@ func (a *app) judgeOpened(ctx context.Context, opened *window.Window, o replay.O
 		return nil, errors.Join(err, received)
 	}
 	verdict := new(replay.Verdict)
-	return verdict, json.Unmarshal(answer, verdict)
+	if err := json.Unmarshal(answer, verdict); err != nil || !verdict.FoundByDealer {
+		return verdict, err
+	}
+	return a.confirm(ctx, opened, o, verdict)
+}
+
+// confirm leads a replay again, here, whose divergence only the worker that led it has had. This machine is then the second.
+// What was exact is stored, and is not replayed again.
+func (a *app) confirm(ctx context.Context, opened *window.Window, o replay.Options, first *replay.Verdict) (*replay.Verdict, error) {
+	first.FoundByDealer = false
+	err := noRoomToPlan(opened)
+	var second *replay.Verdict
+	if err == nil {
+		fmt.Fprintln(a.stderr, "No second worker could repeat the divergence, so this machine does.")
+		second, err = a.replayInTasks(ctx, opened, o)
+	}
+	if err == nil && second != nil {
+		second.FoundByDealer = false
+		second.AddUnrepeated(first)
+		return second, nil
+	}
+	if ctx.Err() != nil || o.Logs != "" && noRoomToPlan(opened) == nil { // the output may have been begun afresh
+		return nil, errors.Join(first.Diverged, err)
+	}
+	fmt.Fprintf(a.stderr, "Only one worker has had this divergence, and it may be faulty. This machine could not repeat it: %v\n", printableLines(fmt.Sprint(err)))
+	return first, nil
 }
 
 // replayInTasks leads the replay of an opened window.

@@ -258,5 +258,5 @@ func (d *dealing) takeFromHeadStart(ctx context.Context, h *HeadStart, left []*w
 		}
 	}
 	d.options.Progress = h.progress
-	return d.take(batchArgs{}, ahead)
+	return d.take(batchArgs{}, ahead, "")
 }

@@ -24,6 +24,7 @@ type Excerpt struct {
 type loan struct {
 	binaries map[format.ProcessID]*tracee.Binary
 	cores    int
+	restorer *restorer
 }
 
 // FetchExcerpt fetches an excerpt of a plan that has not been cut. It changes the plan.
@@ -46,6 +47,7 @@ func fetchExcerpt(ctx context.Context, env *tasks.Env, plan *window.Manifest, is
 			executables = append(executables, *p)
 		}
 	}
+	restorer := recallFor(ctx, env, plan, isCut)
 	x, loader := new(Excerpt), &batchTask{env: env}
 	fetching, stopped := errgroup.WithContext(ctx)
 	fetching.Go(func() error { return loader.loadBinaries(stopped, executables, source) })
@@ -54,12 +56,15 @@ func fetchExcerpt(ctx context.Context, env *tasks.Env, plan *window.Manifest, is
 		return err
 	})
 	err = fetching.Wait()
-	x.loan = loan{loader.binaries, env.Cores}
+	x.loan = loan{loader.binaries, env.Cores, restorer}
 	return x, err
 }
 
 // Observe is the function Observe. It keeps every image that ImagesAt asks for.
 func (x *Excerpt) Observe(ctx context.Context, o Options) error {
 	o.loan, o.imagesAlways, o.Epochs = &x.loan, true, max(1, x.cores/max(len(x.Processes), 1)) // one epoch of many processes has work for every core
-	return Observe(ctx, x.Window, o)
+	if err := Observe(ctx, x.Window, o); err != nil {
+		return err
+	}
+	return x.restorer.store(ctx)
 }

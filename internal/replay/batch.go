@@ -28,7 +28,9 @@ type batchArgs struct {
 	Goals   []window.SegmentID
 	Supply  window.Supply
 	Logs    bool // the output is wanted
-	Ahead   bool // whatever fails will be tried again, so an error is only a Failure in the result
+	// Together says that its goals have been exact alone, and that each sender is to check what its readers cached. See crosscheck.go.
+	Together bool
+	Ahead    bool // whatever fails will be tried again, so an error is only a Failure in the result
 }
 
 func (b *batchArgs) hasSenders() bool { return len(b.Supply.Covers) > 0 }
@@ -53,6 +55,7 @@ type segmentOutcome struct {
 	Recorded, Regenerated Digest
 	State                 format.Hash
 	Recalled              bool
+	Exchanges             exchanges
 
 	// Witnessed says that other segments of the window decide whether some write was made. Such an outcome is not stored.
 	Witnessed        bool
@@ -102,6 +105,7 @@ type batchTask struct {
 
 	window   *window.Window
 	binaries map[format.ProcessID]*tracee.Binary
+	restorer *restorer
 }
 
 // storedAtOnce bounds the calls to the recorders that one task makes for stored outcomes.
@@ -119,7 +123,10 @@ func (t *batchTask) run(ctx context.Context) error {
 		t.identities[id] = planned[id].Identity()
 	}
 	err := t.env.Fetching(ctx, func() error {
-		if t.recall(ctx); len(t.identities) == 0 {
+		if !t.Together {
+			t.recall(ctx)
+		}
+		if len(t.identities) == 0 {
 			return nil
 		}
 		return t.fetch(ctx)
@@ -129,6 +136,9 @@ func (t *batchTask) run(ctx context.Context) error {
 	}
 	recalled := len(t.result.Outcomes)
 	if err := t.replay(ctx); err != nil || t.result.Diverged != nil {
+		return err
+	}
+	if err := t.restorer.store(ctx); err != nil || t.Together {
 		return err
 	}
 	return t.env.Fetching(ctx, func() error { return t.store(ctx, t.result.Outcomes[recalled:]) })
@@ -185,6 +195,8 @@ func (t *batchTask) fetch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	t.plan.Take(t.Supply)
+	t.restorer = recallFor(ctx, t.env, t.plan, true)
 	if t.dropUncached(ctx, fleet.Frames()); len(t.identities) == 0 {
 		return ctx.Err()
 	}
@@ -208,7 +220,6 @@ func (t *batchTask) fetch(ctx context.Context) error {
 	}
 	fetching, stopped := errgroup.WithContext(ctx)
 	fetching.Go(func() error { return t.loadBinaries(stopped, executables, source) })
-	t.plan.Take(t.Supply)
 	frames := func(ctx context.Context, p *format.Process, runs []format.Run) [][]byte {
 		if slices.ContainsFunc(t.result.Uncached, func(id window.SegmentID) bool { return id.Process == p.ID }) { // its host may take seconds to ask again
 			return nil
@@ -236,8 +247,8 @@ func (t *batchTask) fetch(ctx context.Context) error {
 func (t *batchTask) dropUncached(ctx context.Context, frames window.FrameSource) {
 	var probes []probe
 	for id, s := range t.plan.SegmentsByID() {
-		if _, isGoal := t.identities[id]; isGoal && !t.hasSenders() && len(s.OuterFrames()) > 0 {
-			probes = append(probes, probeOf(s))
+		if _, isGoal := t.identities[id]; isGoal && !t.hasSenders() && t.plan.CoverOf(id) == window.CoversNothing && len(s.OuterFrames()) > 0 {
+			probes = append(probes, probe{Segment: id, Process: s.Process.Process, Frames: s.OuterFrames()})
 		}
 	}
 	t.result.Uncached = failedProbes(ctx, frames, probes)
@@ -281,7 +292,7 @@ func (t *batchTask) replay(ctx context.Context) error {
 
 // groups is plan, for a task. If every goal has its frames then each runs alone, and no pass over the logs is needed to know that.
 func (t *batchTask) groups(ctx context.Context, goals []goal) (groups [][]goal, _ error) {
-	if t.hasSenders() {
+	if t.hasSenders() || t.Together {
 		return plan(ctx, t.window, goals)
 	}
 	for i, g := range goals {
@@ -295,7 +306,7 @@ func (t *batchTask) groups(ctx context.Context, goals []goal) (groups [][]goal, 
 func (t *batchTask) collect(outcomes map[*window.Segment]*outcome) {
 	for s, o := range outcomes {
 		t.result.Outcomes = append(t.result.Outcomes, segmentOutcome{
-			Segment: s.ID(), Counts: o.Counts, Recorded: o.recorded, Regenerated: o.regenerated, State: o.state,
+			Segment: s.ID(), Counts: o.Counts, Recorded: o.recorded, Regenerated: o.regenerated, State: o.state, Exchanges: o.exchanger.lists(),
 			Witnessed: o.witnessed, Unconfirmed: o.unconfirmed, UnconfirmedPeers: o.unconfirmedPeers,
 			Stdout: pack(o.stdout), Stderr: pack(o.stderr), AllOutput: t.Logs && t.window.HoldsAllOf(s),
 		})

@@ -20,10 +20,11 @@ import (
 //
 //	a segment whose frames are gone   has them rebuilt, and runs with only those senders that have none either
 //	a write that may not have been made   is judged again, with the logs that could show that it was
+//	a read whose write seems to have had other bytes   is checked by its sender, in one task
 //	a divergence   is repeated on another machine, since the first may be faulty
 //
 // Invariant: a segment's outcome is taken only when more of the window could not change it. So the verdict is the pulled window's.
-// Each round learns something new of each segment that it does not settle, and there are only those three things to learn.
+// Each round learns something new of each segment that it does not settle, and there are only those few things to learn.
 
 // A Dealt is what a replay on workers adds to its report.
 type Dealt struct {
@@ -83,11 +84,13 @@ type dealing struct {
 	failedAt  map[*window.Segment]time.Time // when its host first gave no frame; zero once that has had a second chance
 	witnesses map[*window.Segment][]*window.Segment
 	outcomes  map[*window.Segment]*outcome
+	exchanges map[*window.Segment]exchanges
 	exact     map[window.SegmentID]bool
 	suspects  []*suspect                  // those that are yet to be repeated
 	suspected []*suspect                  // all that there have been
 	avoid     map[window.SegmentID]string // the worker on which each diverged
 	diverged  *Divergence                 // the earliest that has been repeated
+	foundHere bool                        // this process was the one to repeat it, or found it
 	stop      *Divergence                 // and the earliest of those that are no data race
 	output    *outputSpool
 	spooled   map[*window.Segment]spooled
@@ -107,7 +110,7 @@ func newDealing(dealer *tasks.Dealer, plan *window.Manifest, o Options) *dealing
 	d := &dealing{
 		plan: plan, dealer: dealer, options: o, segments: plan.SegmentsByID(), rebuilder: NewRebuilder(dealer, plan),
 		pending: map[*window.Segment]bool{}, witnesses: map[*window.Segment][]*window.Segment{},
-		failedAt: map[*window.Segment]time.Time{}, outcomes: map[*window.Segment]*outcome{}, costs: costs{},
+		failedAt: map[*window.Segment]time.Time{}, outcomes: map[*window.Segment]*outcome{}, costs: costs{}, exchanges: map[*window.Segment]exchanges{},
 		spooled: map[*window.Segment]spooled{}, wantsOutput: o.Logs != "", exact: map[window.SegmentID]bool{}, avoid: map[window.SegmentID]string{},
 	}
 	lost := lostHosts(plan)
@@ -154,6 +157,9 @@ func Deal(ctx context.Context, dealer *tasks.Dealer, plan *window.Manifest, o Op
 		err = d.settle(ctx)
 	}
 	if err == nil {
+		err = d.crossCheck(ctx)
+	}
+	if err == nil {
 		err = errors.Join(d.writeLogs(logs, epochs), flush())
 	}
 	if err != nil {
@@ -161,7 +167,7 @@ func Deal(ctx context.Context, dealer *tasks.Dealer, plan *window.Manifest, o Op
 	}
 	v := &Verdict{Version: verdictVersion, Window: plan.Outline(), Part: cmp.Or(o.Part, window.Share{Index: 1, Of: 1}), Diverged: d.diverged}
 	if d.diverged != nil {
-		v.AlsoUnrepeated = d.unrepeated()
+		v.AlsoUnrepeated, v.FoundByDealer = d.unrepeated(), d.foundHere
 	} else {
 		d.dealt.Accounts, d.dealt.Unrepeated = dealer.Accounts(), d.unrepeated()
 		v.Exact, v.Places = newReport(plan, d.outcomes)
@@ -229,17 +235,13 @@ func (d *dealing) replayPending(ctx context.Context) error {
 		return err
 	}
 	err = d.run(ctx, round, func(i int, r batchResult, worker string) error {
-		if r.Diverged != nil && worker != tasks.Here {
+		if r.Diverged != nil && d.suspect(round[i], r, worker) {
 			for _, id := range round[i].Args.Goals {
 				delete(d.pending, d.segments[id])
 			}
-			s := &suspect{round[i], Unrepeated{worker, r.Diverged}}
-			d.suspects = append(d.suspects, s)
-			d.noteSuspect(s)
-			d.dealer.SayOnce("diverged "+worker, sayingDiverged, worker, r.Diverged.Event)
 			return nil
 		}
-		return d.take(round[i].Args, r)
+		return d.take(round[i].Args, r, worker)
 	})
 	if err == nil && d.knowledge() == before {
 		return errors.New("a round of the replay settled nothing; this is a bug in Reprise, and --local does without rounds")
@@ -268,20 +270,15 @@ func (d *dealing) run(ctx context.Context, round []tasks.Task[batchArgs], take f
 }
 
 // take accepts a task's result.
-func (d *dealing) take(b batchArgs, r batchResult) error {
+func (d *dealing) take(b batchArgs, r batchResult, worker string) error {
 	for _, id := range r.Uncached {
 		s := d.segments[id]
 		if _, failed := d.failedAt[s]; !failed {
 			d.failedAt[s] = time.Now()
 		}
-		d.rebuilder.Lose(id)
+		d.rebuilder.Fail(id)
 	}
-	if r.Diverged != nil && r.Diverged.before(d.diverged) {
-		d.diverged = r.Diverged
-	}
-	if r.Stop != nil && r.Stop.before(d.stop) {
-		d.stop = r.Stop
-	}
+	d.noteDivergence(r, worker)
 	for _, o := range r.Outcomes {
 		s := d.segments[o.Segment]
 		if !d.pending[s] {
@@ -295,6 +292,7 @@ func (d *dealing) take(b batchArgs, r batchResult) error {
 		if all := s.Process.Segments; s != all[len(all)-1] { // in its excerpt, it may have been the last
 			o.State = format.Hash{}
 		}
+		d.exchanges[s] = o.Exchanges
 		d.outcomes[s] = &outcome{Counts: o.Counts, recorded: o.Recorded, regenerated: o.Regenerated, state: o.State, unconfirmed: o.Unconfirmed}
 		if err := d.output.take(&o); err != nil {
 			return err

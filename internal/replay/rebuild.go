@@ -33,6 +33,7 @@ type Rebuilder struct {
 	mu       sync.Mutex
 	lost     map[window.SegmentID]bool // its host may not have the frames that it cached
 	probed   map[window.SegmentID]bool
+	restored map[window.SegmentID]bool // whether it is, of those that lack frames and have been asked for
 	together map[window.SegmentID]bool // it has its frames, and must run beside its readers all the same
 }
 
@@ -40,7 +41,7 @@ type Rebuilder struct {
 func NewRebuilder(dealer *tasks.Dealer, plan *window.Manifest) *Rebuilder {
 	return &Rebuilder{
 		dealer: dealer, plan: plan, isCut: plan.Ordered, segments: sync.OnceValue(plan.SegmentsByID), senders: sync.OnceValue(plan.Senders),
-		lost: map[window.SegmentID]bool{}, probed: map[window.SegmentID]bool{}, together: map[window.SegmentID]bool{},
+		lost: map[window.SegmentID]bool{}, probed: map[window.SegmentID]bool{}, together: map[window.SegmentID]bool{}, restored: map[window.SegmentID]bool{},
 	}
 }
 
@@ -55,6 +56,22 @@ func (r *Rebuilder) Lose(ids ...window.SegmentID) {
 	}
 }
 
+// Fail is Lose for segments that a task could not replay, and so could not recall either.
+func (r *Rebuilder) Fail(ids ...window.SegmentID) {
+	r.Lose(ids...)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, id := range ids {
+		r.restored[id] = false
+	}
+}
+
+func (r *Rebuilder) isRestored(id window.SegmentID) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.restored[id]
+}
+
 // regain has a segment's host asked again.
 func (r *Rebuilder) regain(id window.SegmentID) {
 	r.mu.Lock()
@@ -67,7 +84,13 @@ func (r *Rebuilder) regain(id window.SegmentID) {
 func (r *Rebuilder) known() int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return len(r.lost) + len(r.together)
+	n := len(r.lost) + len(r.together) + len(r.restored)
+	for _, is := range r.restored {
+		if !is {
+			n++
+		}
+	}
+	return n
 }
 
 // needs returns the cover that a segment is known to need.
@@ -75,6 +98,8 @@ func (r *Rebuilder) needs(s *window.Segment) window.Cover {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch {
+	case r.restored[s.ID()]:
+		return window.CoversNothing
 	case r.lost[s.ID()]:
 		return window.CoversAll
 	case s.IsUncached():
@@ -105,6 +130,9 @@ type reader struct {
 
 // trace returns those of some segments that lack frames, and their senders that do, and so on. It asks the senders' hosts as it goes.
 func (r *Rebuilder) trace(ctx context.Context, round []*window.Segment) (readers []reader, _ error) {
+	if err := r.Probe(ctx, slices.DeleteFunc(slices.Clone(round), func(s *window.Segment) bool { return !r.Lacks(s) })); err != nil {
+		return nil, err
+	}
 	seen := map[*window.Segment]bool{}
 	for len(round) > 0 {
 		next := map[*window.Segment]bool{}
@@ -138,6 +166,8 @@ type Group struct {
 	Units  []int             // their places in the list that Groups was given
 	Run    []*window.Segment // those of the units, and the senders that must run with them
 	Supply window.Supply
+
+	isTangled bool // some that lack frames need others that do
 }
 
 // Groups has the senders of some units replayed, and returns each unit in one Group. Units are joined if they need the same segment that lacks frames.
@@ -223,6 +253,7 @@ func (g *gathering) join(units [][]*window.Segment, readers []reader) (groups []
 		for _, sender := range x.senders {
 			if g.supplied[route{x.ID(), sender.ID()}] < x.cover {
 				add(group, sender)
+				group.isTangled = group.isTangled || sender.Process != x.Process && g.Lacks(sender)
 				cover = x.cover // if its host has the frames after all, the two need not run at once
 			}
 		}
@@ -265,13 +296,34 @@ func RebuildFor(plan *window.Manifest, dealer func() (*tasks.Dealer, error), pro
 			}
 		}
 		slices.SortFunc(unit, byEpochAndHost)
-		groups, err := r.Groups(ctx, [][]*window.Segment{unit}, progress)
+		g, err := r.groupOf(ctx, unit, progress)
 		if err != nil {
 			return none, nil, err
 		}
-		for _, s := range groups[0].Run {
+		for _, s := range g.Run {
 			run = append(run, s.ID())
 		}
-		return groups[0].Supply, run, nil
+		return g.Supply, run, nil
+	}
+}
+
+// groupOf is Groups for one unit that is to be written in a window. Segments that need each other are first restored, if workers can
+// store their reads, so that the window need not hold them all.
+func (r *Rebuilder) groupOf(ctx context.Context, unit []*window.Segment, progress func(done, total uint64)) (*Group, error) {
+	for mayRestore := true; ; {
+		groups, err := r.Groups(ctx, [][]*window.Segment{unit}, progress)
+		if err != nil {
+			return nil, err
+		}
+		g := groups[0]
+		if g.isTangled && mayRestore && r.dealer.HasWorkers(ctx) {
+			if mayRestore, err = false, r.restore(ctx, g, progress); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		if all, err := r.addRestored(ctx, g); all || err != nil {
+			return g, err
+		}
 	}
 }

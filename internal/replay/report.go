@@ -132,9 +132,10 @@ type outcome struct {
 	parts    func(s *window.Segment, of *abi.Record, part []byte) error
 	notes    bool
 	// runsOn lets the process go on after its log's last event, so that the notes show which of its goroutines then end or wait.
-	runsOn  bool
-	keys    bool
-	logging bool
+	runsOn    bool
+	keys      bool
+	logging   bool
+	exchanger *exchanger // nil unless the replay is a batch
 
 	Counts
 	recorded, regenerated Digest

@@ -35,6 +35,7 @@ type session struct {
 	pool        *pool.Pool
 	survivors   survivors
 	smallWrites *smallWrites
+	restorer    *restorer // or nil
 	hangTimeout time.Duration
 	examining   chan struct{} // holds a token for each process whose memory is being read
 	total       uint64        // events to replay
@@ -51,18 +52,19 @@ func newSession(w *window.Window, o Options) (*session, error) {
 		return nil, err
 	}
 	cores, newPool := runtime.GOMAXPROCS(0), pool.New
+	var restorer *restorer
 	if o.batch != nil { // other tasks have the other cores, and nobody knows which those are
-		stage.lent = o.batch.binaries
+		stage.lent, restorer = o.batch.binaries, o.batch.restorer
 		if o.batch.env.Cores < cores {
 			cores, newPool = o.batch.env.Cores, pool.Unpinned
 		}
 	}
 	if o.loan != nil {
-		stage.lent, cores, newPool = o.loan.binaries, o.loan.cores, pool.Unpinned
+		stage.lent, cores, newPool, restorer = o.loan.binaries, o.loan.cores, pool.Unpinned, o.loan.restorer
 	}
 	s := &session{
 		Stage: stage, options: o, images: cmp.Or(o.Images, images.Of(w)), limit: o.Memory, pool: newPool(cores, 0), smallWrites: new(smallWrites),
-		hangTimeout: cmp.Or(o.HangTimeout, tracee.DefaultHangTimeout), examining: make(chan struct{}, cores),
+		hangTimeout: cmp.Or(o.HangTimeout, tracee.DefaultHangTimeout), examining: make(chan struct{}, cores), restorer: restorer,
 	}
 	if s.limit == 0 {
 		s.limit = sandbox.FreeMemory()

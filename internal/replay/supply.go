@@ -17,7 +17,7 @@ import (
 
 // These are a Rebuilder's tasks. Each is of one host, and runs in that host's cluster:
 //
-//	probe    asks the host whether it has the frames of some segments
+//	probe    asks the host whether it has the frames of some segments, and otherwise whether they are restored
 //	wants    reads a reader's log for the writes that it needs, and recalls the payloads that were stored for it
 //	supply   replays some senders as far as those writes, each alone, and returns the bytes
 //	keep     stores a reader's payloads for later commands
@@ -73,24 +73,33 @@ func taskFor[A any](r *Rebuilder, what string, segments []*window.Segment, args 
 type probe struct {
 	Segment window.SegmentID
 	Process format.Process
-	Frames  []format.Run
+	Frames  []format.Run // none if its host is not to be asked
+	Lacks   bool         // it is known to lack some
+	Stored  restoring
 }
 
-type probeResult struct{ Uncached []window.SegmentID }
+type probeResult struct{ Uncached, Restored []window.SegmentID }
 
 var probeTask = tasks.Define("replay.probe", func(ctx context.Context, env *tasks.Env, probes []probe) (r probeResult, _ error) {
-	fleet, err := env.Fleet()
-	if err != nil {
-		return r, err
-	}
-	err = env.Fetching(ctx, func() error {
-		r.Uncached = failedProbes(ctx, fleet.Frames(), probes)
+	err := env.Fetching(ctx, func() error {
+		if asked := slices.DeleteFunc(slices.Clone(probes), func(p probe) bool { return p.Frames == nil }); len(asked) > 0 {
+			fleet, err := env.Fleet()
+			if err != nil {
+				return err
+			}
+			r.Uncached = failedProbes(ctx, fleet.Frames(), asked)
+		}
+		lacking := map[window.SegmentID]restoring{}
+		for _, p := range probes {
+			if p.Lacks || slices.Contains(r.Uncached, p.Segment) {
+				lacking[p.Segment] = p.Stored
+			}
+		}
+		r.Restored = slices.Collect(maps.Keys(recallAll(ctx, env, lacking).Covers))
 		return ctx.Err()
 	})
 	return r, err
 })
-
-func probeOf(s *window.Segment) probe { return probe{s.ID(), s.Process.Process, s.OuterFrames()} }
 
 // failedProbes returns the segments of which a source lacks some frame that is asked for.
 func failedProbes(ctx context.Context, source window.FrameSource, probes []probe) (uncached []window.SegmentID) {
@@ -110,31 +119,47 @@ func failedProbes(ctx context.Context, source window.FrameSource, probes []probe
 	return uncached
 }
 
-// Probe finds out which of some segments have lost their frames, without fetching anything else. It may miss some.
+// probeOf returns what is still to be asked of a segment, if anything is. The caller holds mu.
+func (r *Rebuilder) probeOf(s *window.Segment) (_ probe, asks bool) {
+	id := s.ID()
+	p := probe{Segment: id, Process: s.Process.Process, Lacks: r.lost[id] || s.IsUncached(), Stored: restoringOf(r.plan, r.isCut, s)}
+	if !r.lost[id] && !r.probed[id] {
+		p.Frames = s.OuterFrames()
+	}
+	_, known := r.restored[id]
+	return p, p.Frames != nil || p.Lacks && !known
+}
+
+// Probe finds out which of some segments have lost their frames, and which of those are restored, without fetching anything else. It may miss some.
 func (r *Rebuilder) Probe(ctx context.Context, segments []*window.Segment) error {
+	probes := map[*window.Segment]probe{}
 	r.mu.Lock()
-	segments = slices.DeleteFunc(slices.Clone(segments), func(s *window.Segment) bool {
-		return r.lost[s.ID()] || r.probed[s.ID()] || len(s.OuterFrames()) == 0
-	})
+	for _, s := range segments {
+		if p, asks := r.probeOf(s); asks {
+			probes[s] = p
+		}
+	}
 	r.mu.Unlock()
-	slices.SortFunc(segments, byHost)
 	var round []tasks.Task[[]probe]
-	for rest := segments; len(rest) > 0; {
+	for rest := slices.SortedFunc(maps.Keys(probes), byHost); len(rest) > 0; {
 		const mostAtOnce = 32
-		var probes []probe
+		var some []probe
 		for _, s := range rest[:min(len(rest), mostAtOnce)] {
 			if s.Process.HostID() == rest[0].Process.HostID() {
-				probes = append(probes, probeOf(s))
+				some = append(some, probes[s])
 			}
 		}
-		round, rest = append(round, taskFor(r, "the frames of", rest[:len(probes)], probes)), rest[len(probes):]
+		round, rest = append(round, taskFor(r, "the frames of", rest[:len(some)], some)), rest[len(some):]
 	}
 	return probeTask.Run(ctx, r.dealer, round, tasks.Hooks[probeResult]{Done: func(i int, found probeResult, _ string) error {
 		r.Lose(found.Uncached...)
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		for _, p := range round[i].Args {
-			r.probed[p.Segment] = true
+			r.probed[p.Segment] = r.probed[p.Segment] || p.Frames != nil
+			if _, known := r.restored[p.Segment]; !known && (p.Lacks || slices.Contains(found.Uncached, p.Segment)) {
+				r.restored[p.Segment] = slices.Contains(found.Restored, p.Segment)
+			}
 		}
 		return nil
 	}})
@@ -151,7 +176,7 @@ type excerptArgs struct {
 }
 
 // fetch gets it, with the chunks that the worker has kept of the same host.
-func (a excerptArgs) fetch(ctx context.Context, env *tasks.Env) (x *Excerpt, _ error) {
+func (a excerptArgs) fetch(ctx context.Context, env *tasks.Env, supply window.Supply) (x *Excerpt, _ error) {
 	plan, err := window.ParseExcerpt(a.Plan)
 	if err != nil {
 		return nil, err
@@ -160,6 +185,7 @@ func (a excerptArgs) fetch(ctx context.Context, env *tasks.Env) (x *Excerpt, _ e
 	if err != nil {
 		return nil, err
 	}
+	plan.Take(supply)
 	source := env.Source(plan.Clone(), func(chunks, of int) { env.Progress(uint64(chunks), uint64(4*of)) })
 	err = env.Fetching(ctx, func() (err error) {
 		x, err = fetchExcerpt(ctx, env, plan, a.IsCut, source, fleet.Frames())
@@ -194,7 +220,7 @@ func keyOf(s *window.Segment) format.Hash {
 
 var wantsTask = tasks.Define("replay.wants", func(ctx context.Context, env *tasks.Env, a wantsArgs) (wantsResult, error) {
 	r := wantsResult{Stored: map[window.SegmentID][]window.Read{}, Wants: map[route][]want{}}
-	x, err := a.Excerpt.fetch(ctx, env)
+	x, err := a.Excerpt.fetch(ctx, env, window.Supply{})
 	if err != nil {
 		return r, err
 	}
@@ -263,7 +289,7 @@ type supplyResult struct {
 }
 
 var supplyTask = tasks.Define("replay.supply", func(ctx context.Context, env *tasks.Env, a supplyArgs) (supplyResult, error) {
-	x, err := a.Excerpt.fetch(ctx, env)
+	x, err := a.Excerpt.fetch(ctx, env, window.Supply{})
 	if err != nil {
 		return supplyResult{}, err
 	}
@@ -401,7 +427,7 @@ func (g *gathering) replaySenders(ctx context.Context, wants map[*window.Segment
 	}
 	defer func() { g.done += total }()
 	hooks := tasks.Hooks[supplyResult]{Done: func(i int, r supplyResult, worker string) error {
-		g.Lose(r.Uncached...)
+		g.Fail(r.Uncached...)
 		s := &suspect{Unrepeated: Unrepeated{worker, r.Diverged}}
 		for of, list := range round[i].Args.Wants {
 			payloads := r.Payloads[of]

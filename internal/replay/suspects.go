@@ -38,6 +38,28 @@ type suspect struct {
 	Unrepeated
 }
 
+// suspect has a task that has diverged repeated elsewhere, and reports whether it will be. One that ran in this process is not.
+func (d *dealing) suspect(t tasks.Task[batchArgs], r batchResult, worker string) bool {
+	if worker == tasks.Here {
+		return false
+	}
+	s := &suspect{t, Unrepeated{worker, r.Diverged}}
+	d.suspects = append(d.suspects, s)
+	d.noteSuspect(s)
+	d.dealer.SayOnce("diverged "+worker, sayingDiverged, worker, r.Diverged.Event)
+	return true
+}
+
+// noteDivergence takes that of a task which is not to be repeated, if it has one.
+func (d *dealing) noteDivergence(r batchResult, worker string) {
+	if r.Diverged != nil && r.Diverged.before(d.diverged) {
+		d.diverged, d.foundHere = r.Diverged, worker == tasks.Here
+	}
+	if r.Stop != nil && r.Stop.before(d.stop) {
+		d.stop = r.Stop
+	}
+}
+
 // noteSuspect keeps a divergence for the report, and has its segments avoid its worker from now on.
 func (d *dealing) noteSuspect(s *suspect) {
 	d.suspected = append(d.suspected, s)
@@ -65,14 +87,24 @@ func (d *dealing) repeatSuspects(ctx context.Context) error {
 		round[i] = s.Task
 		round[i].Avoid = s.Worker
 	}
-	return d.run(ctx, round, func(i int, r batchResult, _ string) error {
+	return d.run(ctx, round, func(i int, r batchResult, worker string) error {
 		if r.Diverged != nil && r.Diverged.Event != suspects[i].Divergence.Event {
 			d.dealt.Unrepeated = addUnrepeated(d.dealt.Unrepeated, suspects[i].Unrepeated)
+		}
+		if round[i].Args.Together && len(r.Uncached) > 0 { // its goals have their outcomes, and the first run must stand for both
+			r.Diverged, r.Stop = suspects[i].Divergence, suspects[i].Divergence
+		}
+		if round[i].Args.Together {
+			for _, id := range round[i].Args.Goals {
+				d.exact[id] = r.Diverged == nil
+			}
+			d.noteDivergence(r, worker)
+			return nil
 		}
 		for _, id := range round[i].Args.Goals {
 			d.pending[d.segments[id]] = true
 		}
-		return d.take(round[i].Args, r)
+		return d.take(round[i].Args, r, worker)
 	})
 }
 

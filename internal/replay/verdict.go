@@ -30,6 +30,9 @@ type Verdict struct {
 	// AlsoUnrepeated goes with Diverged. An Exact report has its own.
 	AlsoUnrepeated []Unrepeated `json:"unrepeated_divergences,omitempty"`
 
+	// FoundByDealer says that the last to find it was the process that dealt the replay. If that is a worker, it may have confirmed its own.
+	FoundByDealer bool `json:"found_by_dealer,omitempty"`
+
 	stop *Divergence // the earliest that is no data race, which ends the output
 }
 
@@ -39,6 +42,20 @@ func (v *Verdict) Unrepeated() []Unrepeated {
 		return v.Exact.Dealt.Unrepeated
 	}
 	return v.AlsoUnrepeated
+}
+
+// AddUnrepeated keeps the divergences of an earlier replay of the same window, of which this one has not had all.
+func (v *Verdict) AddUnrepeated(earlier *Verdict) {
+	all := addUnrepeated(slices.Clone(v.Unrepeated()), earlier.Unrepeated()...)
+	isListed := func(u Unrepeated) bool { return u.Divergence.Event == earlier.Diverged.Event }
+	if d := earlier.Diverged; d != nil && (v.Diverged == nil || v.Diverged.Event != d.Event) && !slices.ContainsFunc(all, isListed) {
+		all = append(all, Unrepeated{"that led the replay", d})
+	}
+	if v.Exact != nil {
+		v.Exact.Dealt.Unrepeated = all
+	} else {
+		v.AlsoUnrepeated = all
+	}
 }
 
 // Result returns a verdict as Run does.

@@ -28,6 +28,11 @@ type Job interface {
 	// Fleet returns one that the caller must close.
 	Fleet(Priority) (Fleet, error)
 	Shared(context.Context, format.Hash) ([]byte, error)
+	Results
+}
+
+// Results are where tasks store theirs. See Env.Store.
+type Results interface {
 	Recall(ctx context.Context, id format.Hash) ([]byte, bool)
 	Store(ctx context.Context, id format.Hash, result []byte)
 }
@@ -115,6 +120,28 @@ func (e *Env) Recall(ctx context.Context, id format.Hash) ([]byte, bool) {
 // Store keeps a result for later commands, encrypted, on the recorders of the worker's cluster. The id must be a hash of all that
 // the result depends on. It may be lost at any time, and nothing is stored by a task that runs in its command's process.
 func (e *Env) Store(ctx context.Context, id format.Hash, result []byte) { e.job.Store(ctx, id, result) }
+
+// A Clustered is a Job that can store results on any cluster's recorders.
+type Clustered interface {
+	ResultsIn(cluster string) Results
+}
+
+func (e *Env) resultsIn(cluster string) Results {
+	if job, ok := e.job.(Clustered); ok {
+		return job.ResultsIn(cluster)
+	}
+	return e.job
+}
+
+// StoreIn is Store for a result that the tasks of some cluster will want, wherever this one runs.
+func (e *Env) StoreIn(ctx context.Context, cluster string, id format.Hash, result []byte) {
+	e.resultsIn(cluster).Store(ctx, id, result)
+}
+
+// RecallIn is Recall for a result that StoreIn was given.
+func (e *Env) RecallIn(ctx context.Context, cluster string, id format.Hash) ([]byte, bool) {
+	return e.resultsIn(cluster).Recall(ctx, id)
+}
 
 // Shared returns the bytes that Dealer.Share was given. They must not be changed.
 func (e *Env) Shared(ctx context.Context, h format.Hash) ([]byte, error) {

@@ -194,6 +194,11 @@ func (s *Segment) IsUncached() bool {
 	return slices.ContainsFunc(s.Logs, func(p Part) bool { return p.wasNeverCached() })
 }
 
+// HasUploads reports whether some of a planned segment's frames are on the recorders.
+func (s *Segment) HasUploads() bool {
+	return slices.ContainsFunc(s.Logs, func(p Part) bool { return p.inputs.uploaded })
+}
+
 func (p *Part) wasNeverCached() bool { return p.inputs.frame.IsZero() && p.needsSenders() }
 
 // NeedsWitnesses reports whether Unconfirmed may read another segment's log for a record of s.

@@ -42,8 +42,11 @@ type Supply struct {
 // A Rebuild returns the Supply of some segments of a plan, each with the cover that it needs, and all the segments that must run with them.
 type Rebuild func(ctx context.Context, lacking map[SegmentID]Cover) (Supply, []SegmentID, error)
 
-// Take gives an excerpt the Supply that it is to be written with.
-func (m *Manifest) Take(u Supply) { m.supply = u }
+// Take adds to the Supply that an excerpt is to be written with.
+func (m *Manifest) Take(u Supply) { m.supply.Add(u) }
+
+// CoverOf returns what that provides of a segment.
+func (m *Manifest) CoverOf(id SegmentID) Cover { return m.supply.Covers[id] }
 
 // Add takes in another Supply.
 func (u *Supply) Add(more Supply) {

@@ -1,6 +1,7 @@
 package window
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -27,6 +28,9 @@ func (m *Manifest) UncutIdentity(s *Segment) format.Hash {
 	e.ints(s.limit, min(s.To, m.To))
 	return format.Sum(e)
 }
+
+// CutOf returns the time after which the task of an uncut excerpt has none of a segment's events.
+func (m *Manifest) CutOf(s *Segment) int64 { return min(cmp.Or(s.limit, m.To), m.To) }
 
 // Clone returns a copy of a plan that can be written as a window, which changes it.
 func (m *Manifest) Clone() *Manifest {

@@ -36,6 +36,15 @@ type job struct {
 	awaited map[uint64]chan answer
 }
 
+// ResultsIn implements task.Clustered.
+func (j *job) ResultsIn(cluster string) task.Results {
+	there := *j.results
+	if c := j.worker.fleet.Cluster(cluster); c != nil {
+		there.shelf = c
+	}
+	return &there
+}
+
 // serveJob tells a command how the worker is and what it needs, for as long as the command stays.
 func (w *worker) serveJob(response http.ResponseWriter, request *http.Request) {
 	response.Header().Set(releaseHeader, w.Release)

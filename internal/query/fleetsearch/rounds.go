@@ -15,6 +15,7 @@ import (
 	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/store/catalog"
 	"reprise.dev/reprise/internal/task"
+	"reprise.dev/reprise/internal/threshold"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -50,7 +51,11 @@ func (r *rounds) settle(ctx context.Context, all []*hearing, earlier map[*hearin
 	r.rebuilder, r.alone = replay.NewRebuilder(r.dealer, r.Plan), map[*hearing]bool{}
 	r.running, ctx = errgroup.WithContext(ctx)
 	const widePerCore = 4
-	if r.isWide = r.text != "" && len(all) > widePerCore*r.dealer.Cores(); r.isWide {
+	var events uint64
+	for _, s := range segmentsOf(all) {
+		events += s.Events()
+	}
+	if r.isWide = r.text != "" && len(all) > widePerCore*r.dealer.Cores(); r.isWide || r.text != "" && events > threshold.Of.MostReplayed/4 {
 		r.traced = max(r.traced, tracesFound)
 	}
 	var fresh []*bundle
@@ -79,13 +84,17 @@ func (r *rounds) settle(ctx context.Context, all []*hearing, earlier map[*hearin
 	return r.running.Wait()
 }
 
-// byHost joins the bundles of each host, if the order is wide. Their logs are in the same chunks, which are so fetched once.
+// byHost joins the bundles of each host that run alone, if the order is wide. Their logs are in the same chunks, which are so fetched once.
 func (r *rounds) byHost(all []*bundle) (joined []*bundle) {
 	if !r.isWide {
 		return all
 	}
 	of := map[hostid.ID]*bundle{}
 	for _, b := range all {
+		if len(b.Supply.Covers) > 0 {
+			joined = append(joined, b)
+			continue
+		}
 		host := b.hearings[0].process().HostID()
 		if of[host] == nil {
 			of[host] = new(bundle)
@@ -150,7 +159,7 @@ func (r *rounds) conclude(ctx context.Context, h *hearing, a *answer, uncached [
 // learn notes the segments that a hearing's task found to lack frames. A silent host that has failed to give some is asked for no more.
 func (r *rounds) learn(h *hearing, uncached []window.SegmentID) {
 	h.uncached = append(h.uncached, uncached...)
-	r.rebuilder.Lose(uncached...)
+	r.rebuilder.Fail(uncached...)
 	if len(uncached) == 0 || r.IsSilent == nil {
 		return
 	}
@@ -194,7 +203,7 @@ func (r *rounds) rebuild(ctx context.Context, hearings []*hearing) error {
 			bundles[i].hearings = append(bundles[i].hearings, hearings[unit])
 		}
 	}
-	return r.deal(ctx, bundles, r.conclude)
+	return r.deal(ctx, r.byHost(bundles), r.conclude)
 }
 
 // gather adds to some hearings those that have failed alone. If they need others that lack frames, it also adds those that are going to fail,
