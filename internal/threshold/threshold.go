@@ -37,6 +37,8 @@ type Sizes struct {
 
 	// SpareEvents is how many events a search replays for no more reason than that it is cheap.
 	SpareEvents uint64
+	// SparePerCore is how many events of silent hosts and their senders a search replays for each core that it has. That is about 10 s.
+	SparePerCore uint64
 	// FewUnscanned is how many events of unscanned suspects a window takes without waiting to learn whether it needs them.
 	FewUnscanned uint64
 	// MostReplayed is how many events a window may have for it to be replayed because its hosts could not scan. That is about an hour of CPU.

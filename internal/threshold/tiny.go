@@ -20,6 +20,7 @@ var Of = Sizes{
 	MostPartsOfStub:  1,
 
 	SpareEvents:  1000,
+	SparePerCore: 100,
 	FewUnscanned: 1,
 	MostReplayed: 20_000,
 	MostPlanned:  100_000,

@@ -20,6 +20,7 @@ var Of = Sizes{
 	MostPartsOfStub:  10_000,
 
 	SpareEvents:  5_000_000,
+	SparePerCore: 500_000,
 	FewUnscanned: 500_000,
 	MostReplayed: 100_000_000,
 	MostPlanned:  500_000_000,

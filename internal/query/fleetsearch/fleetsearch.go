@@ -4,6 +4,7 @@ package fleetsearch
 import (
 	"cmp"
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -49,6 +50,9 @@ func (s Search) Run(ctx context.Context, c *catalog.Catalog) (*inspect.History, 
 		wider.Found = func(all []catalog.Sighted) { s.Found(sightings(s.Text, all)) }
 	}
 	s.Reach = func(earlier, later int) (inspect.Stretch, error) {
+		if wider.Cores = runtime.GOMAXPROCS(0); s.Spread != nil {
+			wider.Cores = s.Spread.dealer.Cores()
+		}
 		scanned, err := c.Widen(ctx, wider, earlier, later)
 		if err != nil {
 			return inspect.Stretch{}, err

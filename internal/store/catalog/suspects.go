@@ -17,9 +17,9 @@ import (
 
 // This file chooses the segments that a search replays: those with a hit, and those that their hosts did not scan.
 //
-// A SILENT host is one that does not answer, or has lost its cache. Its segments replay only with all their senders, which in
-// a large fleet is most of it. But every message is cached at both ends. So its processes are replayed only where a message of the
-// story names them, and the rest are SKIPPED. So are the largest of the other unscanned segments, beyond a budget.
+// A SILENT host is one that does not answer, or has lost its cache. Its segments replay only once all their senders have, which in
+// a large fleet may be most of it. But every message is cached at both ends. So its processes are replayed where a message of the story
+// names them, and otherwise the cheapest first, within a budget. The rest are SKIPPED. So are the largest of the other unscanned segments.
 // The invariant: each event of a Scanned's time was scanned, is in a suspect, or
 // is in a gap that the answer lists. See journal/silent-hosts.md.
 
@@ -105,18 +105,21 @@ func (w *Widening) addSuspects(m *window.Manifest, planned map[format.ProcessID]
 	const smallShare = 4 // of SpareEvents, which a step may cost with no more reason than that it is cheap
 	spare := w.SpareEvents / smallShare
 	events, mostUnscanned := m.CountEvents(m.From, m.To), 2*len(unscanned) > len(m.Processes)
-	isHopeless := mostUnscanned && events > threshold.Of.MostReplayed
+	w.mostUnscanned = mostUnscanned
+	isHopeless := mostUnscanned && events > w.mostReplayed()
 	mustSearch := all.all || w.Thorough || !isHopeless && (len(hits) == 0 && all.steps == 0 || mostUnscanned)
 	maySkip := !mustSearch && events > spare
 	all.skipped, all.steps = nil, all.steps+1
 	slices.SortStableFunc(rest, func(a, b candidate) int { return cmp.Compare(a.Last-a.First, b.Last-b.First) })
+	silent := map[*window.Process]bool{}
 	for _, u := range rest {
-		switch events := u.Last - u.First; {
-		case !maySkip || all.chosen[idOf(u.Segment)] || w.isNamed(u.skipped, leads):
-		case u.needsSenders || events > spare:
+		silent[u.Process] = silent[u.Process] || u.needsSenders
+	}
+	budget := w.newBudget(m, spare, count(silent))
+	for _, u := range rest {
+		isNeeded := !maySkip || all.chosen[idOf(u.Segment)] || w.isNamed(u.skipped, leads)
+		if !isNeeded && !budget.affords(u.Segment, u.needsSenders) {
 			continue
-		default:
-			spare -= events
 		}
 		inStory := w.isNamed(u.skipped, slices.DeleteFunc(slices.Clone(leads), func(l caches.Lead) bool { return l.Peer == 0 }))
 		// A text, or a call and its reply, may lie across a checkpoint.
@@ -132,6 +135,60 @@ func (w *Widening) addSuspects(m *window.Manifest, planned map[format.ProcessID]
 		}
 	}
 	return slices.Sorted(maps.Keys(named))
+}
+
+// mostReplayed is how many events a step may have for all of it to be replayed, because most hosts could not scan it.
+func (w *Widening) mostReplayed() uint64 {
+	const times = 5
+	return max(threshold.Of.MostReplayed, times*threshold.Of.SparePerCore*uint64(w.Cores))
+}
+
+// A replayBudget is what one step may spend on the segments that nothing names.
+type replayBudget struct {
+	events, largest uint64                                                // in all, and of one segment, since the answer waits for the longest replay
+	senders         func(*window.Segment, window.Cover) []*window.Segment // nil if none that needs its senders is replayed
+	counted         map[*window.Segment]bool
+}
+
+// newBudget is given the least that it may be, and how many processes are on silent hosts.
+func (w *Widening) newBudget(m *window.Manifest, least uint64, silent int) *replayBudget {
+	const mostSilent = 100 // those that need each other must fit on one machine
+	b := &replayBudget{events: max(least, threshold.Of.SparePerCore*uint64(w.Cores)), largest: 2 * least, counted: map[*window.Segment]bool{}}
+	if w.Cores > 0 && silent <= mostSilent {
+		b.senders = m.Senders()
+	}
+	return b
+}
+
+// affords reports whether a segment fits in what is left, and takes its cost if so. A sender is replayed once for all its readers.
+func (b *replayBudget) affords(s *window.Segment, needsSenders bool) bool {
+	if needsSenders && b.senders == nil || s.Events() > b.largest {
+		return false
+	}
+	cost, senders := s.Last-s.First, []*window.Segment(nil)
+	if needsSenders {
+		senders = slices.DeleteFunc(b.senders(s, window.CoversAll), func(sender *window.Segment) bool { return b.counted[sender] })
+	}
+	for _, sender := range senders {
+		cost += sender.Events()
+	}
+	if cost > b.events {
+		return false
+	}
+	for _, sender := range senders {
+		b.counted[sender] = true
+	}
+	b.events -= cost
+	return true
+}
+
+func count[K comparable](set map[K]bool) (n int) {
+	for _, is := range set {
+		if is {
+			n++
+		}
+	}
+	return n
 }
 
 func byProcess(hits []caches.Hit) map[format.ProcessID][]caches.Hit {

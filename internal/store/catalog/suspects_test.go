@@ -11,6 +11,7 @@ import (
 	"reprise.dev/reprise/internal/hostid"
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/caches"
+	"reprise.dev/reprise/internal/threshold"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -114,5 +115,38 @@ func TestASearchReplaysOrListsAllThatNoHostScannedAndLosesNoMessage(t *testing.T
 	}
 	if skippedAny < 100 {
 		t.Errorf("only %d searches skipped anything", skippedAny)
+	}
+}
+
+// largeFleet has 1,000 processes, each on a host of its own, with one segment of so many events. The story has a hit in the last.
+func largeFleet(events uint64, silent, cores int) (w *Widening) {
+	w = &Widening{Gap: 5 * time.Second, SpareEvents: threshold.Of.SpareEvents, Cores: cores, scanner: &scanner{source: &fakeCaches{}, failed: map[hostid.ID]string{}}}
+	w.latest = &scan{Coverage: &caches.Coverage{From: second, To: 60 * second, Scanned: map[format.ProcessID]caches.Ranges{}, Accounts: map[hostid.ID]*caches.Account{}}}
+	m, planned := &window.Manifest{From: w.latest.From, To: w.latest.To}, map[format.ProcessID]*window.Process{}
+	for i := range 1000 {
+		p := &window.Process{Process: format.Process{ID: format.ProcessID(i + 1), Name: fmt.Sprint("p", i), Host: fmt.Sprint("h", i)}}
+		p.Segments = []*window.Segment{{Process: p, Checkpoint: 1, First: 1, Last: events, From: m.From, To: m.To}}
+		p.Segments[0].Logs = []window.Part{{Last: events, From: m.From, To: m.To}}
+		if w.latest.Accounts[p.HostID()] = new(caches.Account); i >= silent {
+			w.latest.Accounts[p.HostID()].Listed, w.latest.Scanned[p.ID] = seal.Stretches{{From: m.From, To: m.To}}, caches.Ranges{{First: 1, Last: events}}
+		}
+		m.Processes, planned[p.ID] = append(m.Processes, p), p
+	}
+	w.latest.hits = []caches.Hit{{Process: 1000, Seq: 2, Time: 30 * second}}
+	w.addSuspects(m, planned, func(*window.Segment) bool { return true })
+	return w
+}
+
+func TestASilentHostsProcessesAreReplayedIfTheCoresCanAffordThat(t *testing.T) {
+	perCore := threshold.Of.SparePerCore
+	for name, c := range map[string]struct{ silent, cores, skipped int }{
+		"one host":                       {5, 8, 0},
+		"more than its cores can do":     {50, 8, 10},
+		"more than one machine can hold": {300, 256, 300},
+		"yesterday's fleet, on workers":  {999, 256, 0},
+	} {
+		if w := largeFleet(perCore/5+1, c.silent, c.cores); len(w.suspects.skipped) != c.skipped {
+			t.Errorf("of %s, %d processes are skipped, and not %d", name, len(w.suspects.skipped), c.skipped)
+		}
 	}
 }

@@ -22,6 +22,8 @@ type Widening struct {
 	Within, Gap time.Duration
 	// SpareEvents is how many events that time may have for what the hosts cannot scan beyond the Gap to be replayed.
 	SpareEvents uint64
+	// Cores is how many the replays have, here or on workers. With more, more is replayed that no message of the story names.
+	Cores int
 	// Thorough has all of that replayed, however much it is.
 	Thorough bool
 	// Found, if set, is given the whole frames that have the first hits, before anything is replayed. It may be called from any goroutine.
@@ -33,21 +35,22 @@ type Widening struct {
 	// Doing, if set, is told as each step begins.
 	Doing func(step string)
 
-	planned  *planned                    // the latest
-	limit    seal.Stretch                // the kept time that is Within
-	around   int64                       // the recorded time that is nearest to Around, if any is Within
-	centre   int64                       // the time of the hit that is nearest to Around, or 0 if there was none
-	stretch  seal.Stretch                // of the latest Scanned
-	names    map[format.ProcessID]string // of the latest plan's processes
-	density  float64                     // of the latest plan, in events a µs
-	swept    sweep
-	scanner  *scanner
-	listing  sync.WaitGroup // for the readAhead of its view
-	guess    guess
-	latest   *scan // the last full scan
-	suspects suspects
-	sides    [2]side
-	leaps    bool // the hosts found nothing, so a step costs little, and the first goes all the way
+	planned       *planned                    // the latest
+	limit         seal.Stretch                // the kept time that is Within
+	around        int64                       // the recorded time that is nearest to Around, if any is Within
+	centre        int64                       // the time of the hit that is nearest to Around, or 0 if there was none
+	stretch       seal.Stretch                // of the latest Scanned
+	names         map[format.ProcessID]string // of the latest plan's processes
+	density       float64                     // of the latest plan, in events a µs
+	swept         sweep
+	scanner       *scanner
+	listing       sync.WaitGroup // for the readAhead of its view
+	guess         guess
+	latest        *scan // the last full scan
+	suspects      suspects
+	sides         [2]side
+	mostUnscanned bool // the hosts of most processes did not scan the latest step
+	leaps         bool // the hosts found nothing, so a step costs little, and the first goes all the way
 
 	now  int64 // at the first pull, or a search for what is not there would chase the present
 	back int   // 1 if nothing ran in the first epoch, so that the one before goes with it
