@@ -94,3 +94,8 @@ Neither is better on all traffic, so neither is deleted. Claims on a connection'
 - An agent posts and asks for at most 16,384 claims in a flush, and stores the rest.
 - A message that straddles two flushes is kept, as is a gRPC status or a body that gRPC or a proxy compressed.
 - A spliced read confirms a pair of connection ends only if it is one whole write. Through DNAT, a connection with no such read has its messages linked by their headers, and [its reads' peer is `unknown`](bugs/N-spliced-reads-are-outside.md).
+
+## Deleted
+
+The setting was off by default, had not been through the storms, and saved an eighth under faults. So its writing side is gone: the claims, their table on the recorders, and the flush that waited for them. `small_logs: true` is accepted and ignored.
+What reads a spliced read stays, since users may have stored some. `test/releases` keeps a recording that 0.8 made with it.

@@ -74,11 +74,7 @@ type Recording struct {
 	// links. List a server that refuses headers which it does not know. See journal/bugs/O37-strict-peer-refuses-the-tag.md.
 	NoHeaderTo []format.Endpoint `yaml:"no_header_to,omitempty"`
 
-	// SmallLogs leaves out of the logs the bodies of HTTP and gRPC messages that pass NAT or a proxy. It is off because
-	// it delays each flush by about half of cut_every, a rerun must first replay its window, and it has not been through the storms.
-	// Set it where those payloads fill the recorders. See journal/small-logs.md for what it gains.
-	SmallLogs bool `yaml:"small_logs,omitempty"`
-
+	SmallLogs   bool          `yaml:"small_logs,omitempty"`   // ignored; configs of 0.8 may have it
 	RemoveAfter time.Duration `yaml:"remove_after,omitempty"` // ignored; configs of 0.5 have it
 }
 

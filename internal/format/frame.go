@@ -37,15 +37,15 @@ type Frame struct {
 }
 
 // Small returns the small frame of a whole one, in a buffer that it overwrites. It has no Whole yet. It reports whether a replay
-// may need it. Spliced says that bodies may yet be cut out of the reads that the log keeps.
-func (f *Frame) Small(buffer []byte, spliced bool) (small Frame, needed bool) {
+// may need it.
+func (f *Frame) Small(buffer []byte) (small Frame, needed bool) {
 	small = Frame{Process: f.Process, First: f.First, Last: f.Last, Records: buffer[:0]}
 	for rest := f.Records; len(rest) > 0; {
 		r, size := abi.Parse(rest)
 		if size <= 0 {
 			return small, false
 		}
-		isInput := r.Kind == abi.Read && (r.Flags&abi.Kept == 0 || spliced && r.Flags&abi.Carrier != 0)
+		isInput := r.Kind == abi.Read && r.Flags&abi.Kept == 0
 		// A rerun rehearses a store's other clients from their writes.
 		if isInput || r.Kind == abi.Write && r.Flags&(abi.Carrier|abi.Tagged) == 0 {
 			small.Records = append(small.Records, rest[:size]...)

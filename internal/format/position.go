@@ -92,13 +92,6 @@ func (run *Run) hear(r *abi.Record) {
 	}
 }
 
-// NeedInserts notes that one of the run's reads has been spliced.
-func (run *Run) NeedInserts(inserts []Insert) {
-	for _, in := range inserts {
-		run.heardFrom(in.Sender).need(in.Seq)
-	}
-}
-
 func (run *Run) heardFrom(sender ProcessID) *Heard {
 	i, found := slices.BinarySearchFunc(run.Heard, sender, func(h Heard, id ProcessID) int { return cmp.Compare(h.Sender, id) })
 	if !found {

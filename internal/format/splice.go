@@ -8,7 +8,7 @@ import (
 )
 
 // A Splice is the payload of a read, less the bodies of HTTP and gRPC messages that a replay of their senders regenerates.
-// It is the second piece of a Read with abi.Spliced, whose first is empty.
+// It is the second piece of a Read with abi.Spliced, whose first is empty. Only agents of 0.8 wrote those, with small_logs.
 //
 //	| checksum:32 | count | for each insert: gap | sender:64 | event | back | size | ... | rest |
 type Splice struct {

@@ -31,7 +31,7 @@ func (f *fleet) route(ip string, routes map[string]string, others ...string) rou
 		args = append(args, fmt.Sprintf("%q", name+"="+to))
 	}
 	slices.Sort(args)
-	f.start(strings.NewReplacer("$ROUTES", program("routes"), "$ARGS", strings.Join(args, ", "), "$IP", ip).Replace(strings.ReplaceAll(f.routedWith+`checkpoint_every: 4s
+	f.start(strings.NewReplacer("$ROUTES", program("routes"), "$ARGS", strings.Join(args, ", "), "$IP", ip).Replace(strings.ReplaceAll(`checkpoint_every: 4s
 outgrow_after: 0s
 clusters: [{name: us, recorders: 1}]
 hosts: [{name: us-1, cluster: us}, {name: us-2, cluster: us, clock_offset: 100ms}]

@@ -7,6 +7,8 @@
 //	archive.tar.zst   a bucket to which it copied that data, and the keys; only one release of each layout has this
 //	answers.json      what it said of that window, and what the processes printed live
 //
+// The folder 0.8.0-small-logs was recorded through a proxy with small_logs, so some of its reads are spliced. No later release writes those.
+//
 // To add a release, build it with -trimpath and run:
 //
 //	go test ./test/releases -run KeepARelease -keep /path/to/reprise

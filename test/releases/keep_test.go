@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"flag"
+	"io"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,6 +20,8 @@ import (
 )
 
 var keep = flag.String("keep", "", "a release's binary, with which to make that release's folder in testdata")
+
+var smallLogs = flag.Bool("small-logs", false, "with -keep, record through a proxy with small_logs, which only 0.8 could")
 
 // epoch is the topology's, and the shortest whose plans are stored.
 const epoch = 10 * time.Second
@@ -44,6 +48,10 @@ func TestKeepARelease(t *testing.T) {
 	path := func(name string) string { return filepath.Join(dir, name) }
 	r := reprise(path("reprise"))
 	must.Do(t, os.WriteFile(string(r), []byte(read(t, *keep)), 0o755))
+	topology, out := topology, ""
+	if *smallLogs {
+		topology, out = "small_logs: true"+strings.Replace(topology, `client, "127.0.9.44:7044"`, `client, "`+relay(t, "127.0.9.44:7044")+`"`, 1), "-small-logs"
+	}
 	for name, text := range map[string]string{"main.go": read(t, "testdata/shop/main.go"), "go.mod": "module shop\n\ngo 1.24\n", "topology.yaml": topology, "faults.yaml": faults} {
 		must.Do(t, os.WriteFile(path(name), []byte(text), 0o644))
 	}
@@ -70,7 +78,7 @@ func TestKeepARelease(t *testing.T) {
 			t.Fatalf("%s replays to what it did not print live: %q", n.Name, replayed)
 		}
 	}
-	out := r.folder(t)
+	out = r.folder(t) + out
 	must.Do(t, os.MkdirAll(out, 0o755))
 	text, err := json.MarshalIndent(k, "", " ")
 	must.Do(t, err)
@@ -80,6 +88,28 @@ func TestKeepARelease(t *testing.T) {
 	must.Do(t, os.Rename(path("fleet/data/"+recorderName), path("recorder/data")))
 	must.Do(t, compress(path("window"), filepath.Join(out, "window.tar.zst")))
 	must.Do(t, compress(path("recorder"), filepath.Join(out, "recorder.tar.zst")))
+}
+
+// relay passes connections on to an address, as a proxy does, and returns its own.
+func relay(t *testing.T, to string) string {
+	l := must.Get(net.Listen("tcp", "127.0.9.45:0"))
+	t.Cleanup(func() { _ = l.Close() })
+	pass := func(to, from net.Conn) {
+		_, _ = io.Copy(to, from) // either end may hang up
+		_ = to.Close()
+	}
+	go func() {
+		for in, err := l.Accept(); err == nil; in, err = l.Accept() {
+			out, err := net.Dial("tcp", to)
+			if err != nil {
+				_ = in.Close()
+				continue
+			}
+			go pass(in, out)
+			go pass(out, in)
+		}
+	}()
+	return l.Addr().String()
 }
 
 // folder returns the release's folder in testdata.

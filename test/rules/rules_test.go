@@ -23,7 +23,7 @@ var layers = [][]string{
 	{"clockbounds", "pastedtime", "ownuser"},
 	{"shim/abi", "yamlfile", "causal", "fleettime", "metrics", "threads"},
 	{"shim", "query/protocols", "format", "fault", "mode"},
-	{"config", "pairing", "splice", "store/roster", "fault/coverage", "host/nat"},
+	{"config", "pairing", "store/roster", "fault/coverage", "host/nat"},
 	{"store/api"},
 	{"store/pack", "store/framed"},
 	{"instrument", "host/hostdir", "host/inventory", "store/disk", "host/spool", "window"},

@@ -8,11 +8,9 @@ import (
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/host/cache"
-	"reprise.dev/reprise/internal/host/collect"
 	"reprise.dev/reprise/internal/host/spool"
 	"reprise.dev/reprise/internal/metrics"
 	"reprise.dev/reprise/internal/seal"
-	"reprise.dev/reprise/internal/splice"
 	"reprise.dev/reprise/internal/store/board"
 	"reprise.dev/reprise/internal/store/client"
 )
@@ -36,16 +34,8 @@ func (a *agent) newCache() *cache.Cache {
 	return cache.New(cache.Options{
 		Dir: filepath.Join(a.Dir, "cache"), Host: a.Host, Cluster: a.cluster, Scanner: a.Scanner,
 		Size: int64(a.Config.CacheSize), Reserve: int64(a.Config.SpoolSize), KeepFor: a.Config.KeepFor,
-		Now: func() int64 { return a.clock.Now() }, Upload: a.upload, Splices: a.Config.SmallLogs,
+		Now: func() int64 { return a.clock.Now() }, Upload: a.upload,
 	})
-}
-
-// newSplicer returns nil unless the config asks for small logs.
-func (a *agent) newSplicer() *collect.Splicer {
-	if !a.Config.SmallLogs || a.cache == nil {
-		return nil
-	}
-	return &collect.Splicer{Signer: splice.NewSigner(a.sink.hashKey), Confirm: a.cluster.Confirm}
 }
 
 // upload spools a cached frame, for the next summary to name. It leaves most of the spool to the logs.

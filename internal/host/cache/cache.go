@@ -32,7 +32,6 @@ type Options struct {
 	Reserve int64         // how much of the disk it leaves free, if the disk is four times as large
 	KeepFor time.Duration // the age at which a frame is deleted, unless it is pinned
 	Now     func() int64  // the fleet's time, or 0
-	Splices bool          // the logs may leave out bodies of the reads that they keep
 	// Scanner is the command line of a child process that runs cachescan.Serve.
 	Scanner []string
 	// Upload takes a frame that a recorder has asked for, and reports whether it can take more.
@@ -116,7 +115,7 @@ func (c *Cache) encrypt(frame *format.Frame, e entry) ([]queued, error) {
 		time.AfterFunc(keyLife, c.forgetKey)
 	}
 	whole, err := c.encryptOne(frame, e)
-	small, needed := frame.Small(c.records, c.Splices)
+	small, needed := frame.Small(c.records)
 	if cap(small.Records) <= maxBuffer {
 		c.records = small.Records
 	}

@@ -72,8 +72,6 @@ type Config struct {
 	Inventory inventory.Source
 	// Cache, if not nil, is given a frame for each run.
 	Cache Cache
-	// Splicer may be nil. It needs a Cache.
-	Splicer *Splicer
 }
 
 const (
@@ -109,8 +107,7 @@ type Collector struct {
 	ranTo   int64     // the rings have shown that the clock did not jump before this
 	scanned time.Time // when they were last read for that
 
-	repeatsNothing bool // the last flush was this collector's, and succeeded
-	leaving, left  bool // a farewell is wanted, and has been committed
+	leaving, left bool // a farewell is wanted, and has been committed
 }
 
 // New returns a collector that carries on where the last one in this folder left off. The folder's
@@ -144,7 +141,7 @@ func (c *Collector) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		due, err := c.filling()
 		if err == nil && (due || !time.Now().Before(next)) {
-			next = time.Now().Add(c.untilNextFlush())
+			next = time.Now().Add(c.config.Every)
 			err = c.Flush(ctx)
 		}
 		if err != nil && ctx.Err() == nil {
@@ -153,7 +150,6 @@ func (c *Collector) Run(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 		case <-beat.After(period):
-		case <-c.alarm(next):
 		case flushed := <-c.config.FlushNow:
 			_ = c.Flush(ctx) // the next does its work, and reports the failure
 			close(flushed)
@@ -254,9 +250,7 @@ func (c *Collector) Flush(ctx context.Context) error {
 		return err
 	}
 	f.listInventory()
-	err := f.run(ctx)
-	c.repeatsNothing = err == nil
-	return err
+	return f.run(ctx)
 }
 
 // Drain flushes, and goes on until the fate of every checkpoint taken before it is committed.

@@ -32,7 +32,6 @@ type flush struct {
 	views map[format.ProcessID]view
 
 	log  splitLog
-	held heldLog
 	runs map[format.ProcessID][]format.Run
 
 	underPressure bool                        // see isUnderPressure
@@ -123,7 +122,7 @@ func (f *flush) read(id format.ProcessID) (full bool) {
 	var refused, err error
 	making, withdrawn := f.views[id].Making, f.views[id].Withdrawn
 	m.At, err = ring.Read(m.At, f.views[id].Head, f.buffer, func(r *abi.Record) bool {
-		switch full = f.log.Size()+f.held.size >= f.maxLog || f.traffic.connectionCount >= maxConnections; {
+		switch full = f.log.Size() >= f.maxLog || f.traffic.connectionCount >= maxConnections; {
 		case full || m.Exited:
 			return false
 		case r.Seq > maxSeq:
@@ -162,7 +161,7 @@ func (f *flush) add(m *mark, r *abi.Record) (err error) {
 	if f.runs[id], err = m.Add(f.runs[id], r); err != nil {
 		return err
 	}
-	f.append(id, r)
+	f.log.Append(id, r)
 	f.framer.add(f.runs[id], r)
 	f.noteTraffic(m, inRing)
 	f.noteReading(m, r)
@@ -268,7 +267,6 @@ func (f *flush) noteDeath(m *mark) error {
 
 // commit hands the sink what has been read, in a summary that has only its promise so far. Last says that it ends the flush.
 func (f *flush) commit(ctx context.Context, s *format.Summary, last bool) error {
-	f.spliceHeld(ctx, s.Time > s.Since && !f.leaving)
 	if err := f.log.store(ctx, f.sink, s); err != nil {
 		return err
 	}

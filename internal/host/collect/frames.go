@@ -27,7 +27,6 @@ const maxFrame = abi.CacheSize
 // they begin the next frame, or make one with no events.
 type framer struct {
 	cache   Cache // nil while there is no process, or it has no such ring
-	cached  func(frame *format.Frame, epoch int64)
 	entries hostdir.CacheReader
 	skip    bool // the flush has no time for frames
 
@@ -46,7 +45,6 @@ func (f *flush) beginFrames(id format.ProcessID) {
 	}
 	v := f.views[id]
 	k.cache, k.skip = f.config.Cache, f.underPressure || v.Head-v.Tail > v.Size/4
-	k.cached = f.noteCached
 	k.begin(id, m.Next, m.Time)
 }
 
@@ -99,9 +97,6 @@ func (k *framer) end(runs []format.Run) {
 		run.Frame = k.cache.Add(&k.frame, run.From, run.To)
 	} else {
 		k.cache.Miss(&k.frame, run.From, run.To)
-	}
-	if !run.Frame.IsZero() {
-		k.cached(&k.frame, run.Epoch)
 	}
 }
 

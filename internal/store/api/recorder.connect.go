@@ -56,8 +56,6 @@ const (
 	RecorderPostProcedure = "/reprise.recorder.v1.Recorder/Post"
 	// RecorderWatchProcedure is the procedure name of the Recorder's Watch RPC.
 	RecorderWatchProcedure = "/reprise.recorder.v1.Recorder/Watch"
-	// RecorderConfirmProcedure is the procedure name of the Recorder's Confirm RPC.
-	RecorderConfirmProcedure = "/reprise.recorder.v1.Recorder/Confirm"
 	// RecorderReportProcedure is the procedure name of the Recorder's Report RPC.
 	RecorderReportProcedure = "/reprise.recorder.v1.Recorder/Report"
 	// RecorderHealthProcedure is the procedure name of the Recorder's Health RPC.
@@ -170,13 +168,6 @@ var (
 			Procedure:  RecorderWatchProcedure,
 		}
 	})
-	recorderConfirmSpec = sync.OnceValue(func() connect.Spec {
-		return connect.Spec{
-			StreamType: connect.StreamTypeUnary,
-			Schema:     File_recorder_proto.Services().ByName("Recorder").Methods().ByName("Confirm"),
-			Procedure:  RecorderConfirmProcedure,
-		}
-	})
 	recorderReportSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -228,8 +219,6 @@ type RecorderClient interface {
 	Post(context.Context, *PostRequest) (*PostResponse, error)
 	// Watch returns the board's new notices, waiting a while if there are none.
 	Watch(context.Context, *WatchRequest) (*WatchResponse, error)
-	// Confirm takes an agent's claims, and returns those that any recorder of the fleet has of some messages.
-	Confirm(context.Context, *ConfirmRequest) (*ConfirmResponse, error)
 	// Report tells the recorder how an agent is doing.
 	Report(context.Context, *ReportRequest) (*ReportResponse, error)
 	// Health says how the recorder is doing, and what agents last reported.
@@ -277,8 +266,6 @@ type RecorderHandler interface {
 	Post(context.Context, *PostRequest) (*PostResponse, error)
 	// Watch returns the board's new notices, waiting a while if there are none.
 	Watch(context.Context, *WatchRequest) (*WatchResponse, error)
-	// Confirm takes an agent's claims, and returns those that any recorder of the fleet has of some messages.
-	Confirm(context.Context, *ConfirmRequest) (*ConfirmResponse, error)
 	// Report tells the recorder how an agent is doing.
 	Report(context.Context, *ReportRequest) (*ReportResponse, error)
 	// Health says how the recorder is doing, and what agents last reported.
@@ -305,7 +292,6 @@ func RegisterRecorderHandler(server *connect.Server, svc RecorderHandler) {
 		connect.Method{Spec: recorderClockSpec(), Handler: adapter.clock},
 		connect.Method{Spec: recorderPostSpec(), Handler: adapter.post},
 		connect.Method{Spec: recorderWatchSpec(), Handler: adapter.watch},
-		connect.Method{Spec: recorderConfirmSpec(), Handler: adapter.confirm},
 		connect.Method{Spec: recorderReportSpec(), Handler: adapter.report},
 		connect.Method{Spec: recorderHealthSpec(), Handler: adapter.health},
 	)
@@ -372,10 +358,6 @@ func (UnimplementedRecorderHandler) Post(context.Context, *PostRequest) (*PostRe
 
 func (UnimplementedRecorderHandler) Watch(context.Context, *WatchRequest) (*WatchResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "reprise.recorder.v1.Recorder.Watch is not implemented")
-}
-
-func (UnimplementedRecorderHandler) Confirm(context.Context, *ConfirmRequest) (*ConfirmResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, "reprise.recorder.v1.Recorder.Confirm is not implemented")
 }
 
 func (UnimplementedRecorderHandler) Report(context.Context, *ReportRequest) (*ReportResponse, error) {
@@ -505,14 +487,6 @@ func (c *recorderClient) Post(ctx context.Context, req *PostRequest) (*PostRespo
 func (c *recorderClient) Watch(ctx context.Context, req *WatchRequest) (*WatchResponse, error) {
 	var res WatchResponse
 	if err := c.client.CallUnary(ctx, recorderWatchSpec(), req, &res); err != nil {
-		return nil, err
-	}
-	return &res, nil
-}
-
-func (c *recorderClient) Confirm(ctx context.Context, req *ConfirmRequest) (*ConfirmResponse, error) {
-	var res ConfirmResponse
-	if err := c.client.CallUnary(ctx, recorderConfirmSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -710,18 +684,6 @@ func (h recorderHandler) watch(ctx context.Context, _ connect.Spec, stream conne
 		return err
 	}
 	res, err := h.svc.Watch(ctx, &req)
-	if err != nil {
-		return err
-	}
-	return stream.Send(res)
-}
-
-func (h recorderHandler) confirm(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
-	var req ConfirmRequest
-	if err := stream.Receive(&req); err != nil {
-		return err
-	}
-	res, err := h.svc.Confirm(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -2681,103 +2681,6 @@ func (x *HealthResponse) GetJustStarted() bool {
 	return false
 }
 
-// The lists are encoded by package splice.
-type ConfirmRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Claims        []byte                 `protobuf:"bytes,1,opt,name=claims,proto3" json:"claims,omitempty"`
-	Wanted        []byte                 `protobuf:"bytes,2,opt,name=wanted,proto3" json:"wanted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ConfirmRequest) Reset() {
-	*x = ConfirmRequest{}
-	mi := &file_recorder_proto_msgTypes[40]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ConfirmRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ConfirmRequest) ProtoMessage() {}
-
-func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[40]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
-func (*ConfirmRequest) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{40}
-}
-
-func (x *ConfirmRequest) GetClaims() []byte {
-	if x != nil {
-		return x.Claims
-	}
-	return nil
-}
-
-func (x *ConfirmRequest) GetWanted() []byte {
-	if x != nil {
-		return x.Wanted
-	}
-	return nil
-}
-
-type ConfirmResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Claims        []byte                 `protobuf:"bytes,1,opt,name=claims,proto3" json:"claims,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ConfirmResponse) Reset() {
-	*x = ConfirmResponse{}
-	mi := &file_recorder_proto_msgTypes[41]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ConfirmResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ConfirmResponse) ProtoMessage() {}
-
-func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[41]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ConfirmResponse.ProtoReflect.Descriptor instead.
-func (*ConfirmResponse) Descriptor() ([]byte, []int) {
-	return file_recorder_proto_rawDescGZIP(), []int{41}
-}
-
-func (x *ConfirmResponse) GetClaims() []byte {
-	if x != nil {
-		return x.Claims
-	}
-	return nil
-}
-
 type RosterRequest_PeerName struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2789,7 +2692,7 @@ type RosterRequest_PeerName struct {
 
 func (x *RosterRequest_PeerName) Reset() {
 	*x = RosterRequest_PeerName{}
-	mi := &file_recorder_proto_msgTypes[42]
+	mi := &file_recorder_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2801,7 +2704,7 @@ func (x *RosterRequest_PeerName) String() string {
 func (*RosterRequest_PeerName) ProtoMessage() {}
 
 func (x *RosterRequest_PeerName) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[42]
+	mi := &file_recorder_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2848,7 +2751,7 @@ type RosterRequest_Fence struct {
 
 func (x *RosterRequest_Fence) Reset() {
 	*x = RosterRequest_Fence{}
-	mi := &file_recorder_proto_msgTypes[43]
+	mi := &file_recorder_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2860,7 +2763,7 @@ func (x *RosterRequest_Fence) String() string {
 func (*RosterRequest_Fence) ProtoMessage() {}
 
 func (x *RosterRequest_Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_recorder_proto_msgTypes[43]
+	mi := &file_recorder_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3091,18 +2994,14 @@ const file_recorder_proto_rawDesc = "" +
 	"\fjust_started\x18\r \x01(\bR\vjustStarted\x1a;\n" +
 	"\rFollowedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"@\n" +
-	"\x0eConfirmRequest\x12\x16\n" +
-	"\x06claims\x18\x01 \x01(\fR\x06claims\x12\x16\n" +
-	"\x06wanted\x18\x02 \x01(\fR\x06wanted\")\n" +
-	"\x0fConfirmResponse\x12\x16\n" +
-	"\x06claims\x18\x01 \x01(\fR\x06claims*\x85\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01*\x85\x01\n" +
 	"\tEtcdState\x12\x1a\n" +
 	"\x16ETCD_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10ETCD_STATE_FRESH\x10\x01\x12\x16\n" +
 	"\x12ETCD_STATE_STOPPED\x10\x02\x12\x16\n" +
 	"\x12ETCD_STATE_WAITING\x10\x03\x12\x16\n" +
-	"\x12ETCD_STATE_SERVING\x10\x042\xb9\v\n" +
+	"\x12ETCD_STATE_SERVING\x10\x042\xe3\n" +
+	"\n" +
 	"\bRecorder\x12H\n" +
 	"\x03Put\x12\x1f.reprise.recorder.v1.PutRequest\x1a .reprise.recorder.v1.PutResponse\x12H\n" +
 	"\x03Get\x12\x1f.reprise.recorder.v1.GetRequest\x1a .reprise.recorder.v1.GetResponse\x12N\n" +
@@ -3118,8 +3017,7 @@ const file_recorder_proto_rawDesc = "" +
 	"\x05Admit\x12!.reprise.recorder.v1.AdmitRequest\x1a\".reprise.recorder.v1.AdmitResponse\x12N\n" +
 	"\x05Clock\x12!.reprise.recorder.v1.ClockRequest\x1a\".reprise.recorder.v1.ClockResponse\x12K\n" +
 	"\x04Post\x12 .reprise.recorder.v1.PostRequest\x1a!.reprise.recorder.v1.PostResponse\x12N\n" +
-	"\x05Watch\x12!.reprise.recorder.v1.WatchRequest\x1a\".reprise.recorder.v1.WatchResponse\x12T\n" +
-	"\aConfirm\x12#.reprise.recorder.v1.ConfirmRequest\x1a$.reprise.recorder.v1.ConfirmResponse\x12Q\n" +
+	"\x05Watch\x12!.reprise.recorder.v1.WatchRequest\x1a\".reprise.recorder.v1.WatchResponse\x12Q\n" +
 	"\x06Report\x12\".reprise.recorder.v1.ReportRequest\x1a#.reprise.recorder.v1.ReportResponse\x12Q\n" +
 	"\x06Health\x12\".reprise.recorder.v1.HealthRequest\x1a#.reprise.recorder.v1.HealthResponseB(Z&reprise.dev/reprise/internal/store/apib\x06proto3"
 
@@ -3136,7 +3034,7 @@ func file_recorder_proto_rawDescGZIP() []byte {
 }
 
 var file_recorder_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_recorder_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_recorder_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_recorder_proto_goTypes = []any{
 	(EtcdState)(0),                 // 0: reprise.recorder.v1.EtcdState
 	(*Label)(nil),                  // 1: reprise.recorder.v1.Label
@@ -3179,11 +3077,9 @@ var file_recorder_proto_goTypes = []any{
 	(*AgentHealth)(nil),            // 38: reprise.recorder.v1.AgentHealth
 	(*HealthRequest)(nil),          // 39: reprise.recorder.v1.HealthRequest
 	(*HealthResponse)(nil),         // 40: reprise.recorder.v1.HealthResponse
-	(*ConfirmRequest)(nil),         // 41: reprise.recorder.v1.ConfirmRequest
-	(*ConfirmResponse)(nil),        // 42: reprise.recorder.v1.ConfirmResponse
-	(*RosterRequest_PeerName)(nil), // 43: reprise.recorder.v1.RosterRequest.PeerName
-	(*RosterRequest_Fence)(nil),    // 44: reprise.recorder.v1.RosterRequest.Fence
-	nil,                            // 45: reprise.recorder.v1.HealthResponse.FollowedEntry
+	(*RosterRequest_PeerName)(nil), // 41: reprise.recorder.v1.RosterRequest.PeerName
+	(*RosterRequest_Fence)(nil),    // 42: reprise.recorder.v1.RosterRequest.Fence
+	nil,                            // 43: reprise.recorder.v1.HealthResponse.FollowedEntry
 }
 var file_recorder_proto_depIdxs = []int32{
 	1,  // 0: reprise.recorder.v1.Item.label:type_name -> reprise.recorder.v1.Label
@@ -3197,15 +3093,15 @@ var file_recorder_proto_depIdxs = []int32{
 	3,  // 8: reprise.recorder.v1.FeedRequest.after:type_name -> reprise.recorder.v1.Cursor
 	1,  // 9: reprise.recorder.v1.FeedResponse.labels:type_name -> reprise.recorder.v1.Label
 	3,  // 10: reprise.recorder.v1.FeedResponse.next:type_name -> reprise.recorder.v1.Cursor
-	44, // 11: reprise.recorder.v1.RosterRequest.fence:type_name -> reprise.recorder.v1.RosterRequest.Fence
-	43, // 12: reprise.recorder.v1.RosterRequest.name_peer:type_name -> reprise.recorder.v1.RosterRequest.PeerName
+	42, // 11: reprise.recorder.v1.RosterRequest.fence:type_name -> reprise.recorder.v1.RosterRequest.Fence
+	41, // 12: reprise.recorder.v1.RosterRequest.name_peer:type_name -> reprise.recorder.v1.RosterRequest.PeerName
 	30, // 13: reprise.recorder.v1.ClockResponse.exchanges:type_name -> reprise.recorder.v1.ClockExchange
 	31, // 14: reprise.recorder.v1.PostRequest.notices:type_name -> reprise.recorder.v1.Notice
 	31, // 15: reprise.recorder.v1.WatchResponse.notices:type_name -> reprise.recorder.v1.Notice
 	38, // 16: reprise.recorder.v1.ReportRequest.agent:type_name -> reprise.recorder.v1.AgentHealth
 	0,  // 17: reprise.recorder.v1.HealthResponse.etcd:type_name -> reprise.recorder.v1.EtcdState
 	38, // 18: reprise.recorder.v1.HealthResponse.agents:type_name -> reprise.recorder.v1.AgentHealth
-	45, // 19: reprise.recorder.v1.HealthResponse.followed:type_name -> reprise.recorder.v1.HealthResponse.FollowedEntry
+	43, // 19: reprise.recorder.v1.HealthResponse.followed:type_name -> reprise.recorder.v1.HealthResponse.FollowedEntry
 	4,  // 20: reprise.recorder.v1.Recorder.Put:input_type -> reprise.recorder.v1.PutRequest
 	6,  // 21: reprise.recorder.v1.Recorder.Get:input_type -> reprise.recorder.v1.GetRequest
 	8,  // 22: reprise.recorder.v1.Recorder.Fetch:input_type -> reprise.recorder.v1.FetchRequest
@@ -3221,29 +3117,27 @@ var file_recorder_proto_depIdxs = []int32{
 	28, // 32: reprise.recorder.v1.Recorder.Clock:input_type -> reprise.recorder.v1.ClockRequest
 	32, // 33: reprise.recorder.v1.Recorder.Post:input_type -> reprise.recorder.v1.PostRequest
 	34, // 34: reprise.recorder.v1.Recorder.Watch:input_type -> reprise.recorder.v1.WatchRequest
-	41, // 35: reprise.recorder.v1.Recorder.Confirm:input_type -> reprise.recorder.v1.ConfirmRequest
-	36, // 36: reprise.recorder.v1.Recorder.Report:input_type -> reprise.recorder.v1.ReportRequest
-	39, // 37: reprise.recorder.v1.Recorder.Health:input_type -> reprise.recorder.v1.HealthRequest
-	5,  // 38: reprise.recorder.v1.Recorder.Put:output_type -> reprise.recorder.v1.PutResponse
-	7,  // 39: reprise.recorder.v1.Recorder.Get:output_type -> reprise.recorder.v1.GetResponse
-	9,  // 40: reprise.recorder.v1.Recorder.Fetch:output_type -> reprise.recorder.v1.FetchResponse
-	11, // 41: reprise.recorder.v1.Recorder.Has:output_type -> reprise.recorder.v1.HasResponse
-	13, // 42: reprise.recorder.v1.Recorder.Verify:output_type -> reprise.recorder.v1.VerifyResponse
-	15, // 43: reprise.recorder.v1.Recorder.Witness:output_type -> reprise.recorder.v1.WitnessResponse
-	17, // 44: reprise.recorder.v1.Recorder.List:output_type -> reprise.recorder.v1.ListResponse
-	19, // 45: reprise.recorder.v1.Recorder.Feed:output_type -> reprise.recorder.v1.FeedResponse
-	21, // 46: reprise.recorder.v1.Recorder.Roster:output_type -> reprise.recorder.v1.RosterResponse
-	23, // 47: reprise.recorder.v1.Recorder.Seal:output_type -> reprise.recorder.v1.SealResponse
-	25, // 48: reprise.recorder.v1.Recorder.CheckUploads:output_type -> reprise.recorder.v1.CheckUploadsResponse
-	27, // 49: reprise.recorder.v1.Recorder.Admit:output_type -> reprise.recorder.v1.AdmitResponse
-	29, // 50: reprise.recorder.v1.Recorder.Clock:output_type -> reprise.recorder.v1.ClockResponse
-	33, // 51: reprise.recorder.v1.Recorder.Post:output_type -> reprise.recorder.v1.PostResponse
-	35, // 52: reprise.recorder.v1.Recorder.Watch:output_type -> reprise.recorder.v1.WatchResponse
-	42, // 53: reprise.recorder.v1.Recorder.Confirm:output_type -> reprise.recorder.v1.ConfirmResponse
-	37, // 54: reprise.recorder.v1.Recorder.Report:output_type -> reprise.recorder.v1.ReportResponse
-	40, // 55: reprise.recorder.v1.Recorder.Health:output_type -> reprise.recorder.v1.HealthResponse
-	38, // [38:56] is the sub-list for method output_type
-	20, // [20:38] is the sub-list for method input_type
+	36, // 35: reprise.recorder.v1.Recorder.Report:input_type -> reprise.recorder.v1.ReportRequest
+	39, // 36: reprise.recorder.v1.Recorder.Health:input_type -> reprise.recorder.v1.HealthRequest
+	5,  // 37: reprise.recorder.v1.Recorder.Put:output_type -> reprise.recorder.v1.PutResponse
+	7,  // 38: reprise.recorder.v1.Recorder.Get:output_type -> reprise.recorder.v1.GetResponse
+	9,  // 39: reprise.recorder.v1.Recorder.Fetch:output_type -> reprise.recorder.v1.FetchResponse
+	11, // 40: reprise.recorder.v1.Recorder.Has:output_type -> reprise.recorder.v1.HasResponse
+	13, // 41: reprise.recorder.v1.Recorder.Verify:output_type -> reprise.recorder.v1.VerifyResponse
+	15, // 42: reprise.recorder.v1.Recorder.Witness:output_type -> reprise.recorder.v1.WitnessResponse
+	17, // 43: reprise.recorder.v1.Recorder.List:output_type -> reprise.recorder.v1.ListResponse
+	19, // 44: reprise.recorder.v1.Recorder.Feed:output_type -> reprise.recorder.v1.FeedResponse
+	21, // 45: reprise.recorder.v1.Recorder.Roster:output_type -> reprise.recorder.v1.RosterResponse
+	23, // 46: reprise.recorder.v1.Recorder.Seal:output_type -> reprise.recorder.v1.SealResponse
+	25, // 47: reprise.recorder.v1.Recorder.CheckUploads:output_type -> reprise.recorder.v1.CheckUploadsResponse
+	27, // 48: reprise.recorder.v1.Recorder.Admit:output_type -> reprise.recorder.v1.AdmitResponse
+	29, // 49: reprise.recorder.v1.Recorder.Clock:output_type -> reprise.recorder.v1.ClockResponse
+	33, // 50: reprise.recorder.v1.Recorder.Post:output_type -> reprise.recorder.v1.PostResponse
+	35, // 51: reprise.recorder.v1.Recorder.Watch:output_type -> reprise.recorder.v1.WatchResponse
+	37, // 52: reprise.recorder.v1.Recorder.Report:output_type -> reprise.recorder.v1.ReportResponse
+	40, // 53: reprise.recorder.v1.Recorder.Health:output_type -> reprise.recorder.v1.HealthResponse
+	37, // [37:54] is the sub-list for method output_type
+	20, // [20:37] is the sub-list for method input_type
 	20, // [20:20] is the sub-list for extension type_name
 	20, // [20:20] is the sub-list for extension extendee
 	0,  // [0:20] is the sub-list for field type_name
@@ -3270,7 +3164,7 @@ func file_recorder_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recorder_proto_rawDesc), len(file_recorder_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   45,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -18,7 +18,6 @@ import (
 
 	"reprise.dev/reprise/internal/config"
 	"reprise.dev/reprise/internal/connlimit"
-	"reprise.dev/reprise/internal/splice"
 	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/client"
 )
@@ -47,8 +46,6 @@ func maxRequest(role config.Role, path string) int64 {
 		return api.MaxMessage
 	case role == config.RoleAgent && (path == api.RecorderHasProcedure || path == api.RecorderRosterProcedure || path == api.RecorderWitnessProcedure):
 		return api.BatchBytes
-	case role == config.RoleAgent && path == api.RecorderConfirmProcedure:
-		return 2 * splice.MostAtOnce * splice.ClaimSize
 	case path == client.ResultPath:
 		return client.MaxResult
 	case path == api.RecorderPostProcedure:

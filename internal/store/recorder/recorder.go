@@ -29,7 +29,6 @@ import (
 	"reprise.dev/reprise/internal/host/hostdir"
 	"reprise.dev/reprise/internal/metrics"
 	"reprise.dev/reprise/internal/mode"
-	"reprise.dev/reprise/internal/splice"
 	"reprise.dev/reprise/internal/store/api"
 	"reprise.dev/reprise/internal/store/audit"
 	"reprise.dev/reprise/internal/store/board"
@@ -129,7 +128,6 @@ type recorder struct {
 	workers  tunnels
 	demands  demands
 	results  results
-	claims   splice.Table
 	caughtUp atomic.Int32 // with how many peers, since it started
 	noted    sync.Once    // the config's recorders, on the disk
 	repaired atomic.Int64

@@ -41,8 +41,6 @@ func mayCall(role config.Role, path string) bool {
 	case client.FramedPath,
 		api.RecorderHasProcedure: // which delays the deletion of what it asks after
 		return role == config.RoleAgent || role == config.RoleRecorder
-	case api.RecorderConfirmProcedure:
-		return role == config.RoleAgent || role == config.RoleRecorder
 	case api.RecorderGetProcedure, api.RecorderFetchProcedure, api.RecorderListProcedure, api.RecorderFeedProcedure, api.RecorderSealProcedure,
 		api.RecorderVerifyProcedure:
 		return role == config.RoleClient || role == config.RoleWorker || role == config.RoleRecorder
