@@ -39,4 +39,4 @@ I expected the stack alone to do. On the real program it left a consumer that ha
 ## Traps
 
 - `Tracer.Origin` gives the likeliest cause, as it always did. It sorts a verdict's story, and nothing that makes a verdict sound may rest on it.
-- The second invariant reaches only as far as the process is replayed, which is at least 5 s past the request in a whole window. Work that waits in memory for longer, with no timer or goroutine to show it, leaves no sign.
+- The second invariant reaches only as far as the process is replayed, which is at least 5 s past the request in a whole window. Work that waits in memory for longer, with no timer or goroutine to show it, leaves no sign, so a trace of a large window [says that it stops there](bugs/KB96-work-that-waits-in-memory.md).

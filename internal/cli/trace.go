@@ -49,6 +49,7 @@ Any other that is likely to be the request's is drawn in place with a ?, and tho
 				return a.printJSON(t)
 			}
 			printTrace(a.stdout, t)
+			printLimit(a.stdout, t)
 			return nil
 		})),
 	}
@@ -84,6 +85,13 @@ func printTrace(w io.Writer, t *trace.Trace) {
 			events += fmt.Sprintf(", and %d more that --json has", len(c.Events)-most)
 		}
 		fmt.Fprintf(w, "Uncertain, in %s: %s: %s\n", c.Span, c.Why, events)
+	}
+}
+
+// printLimit says how far the processes of some traces of one window were followed.
+func printLimit(w io.Writer, traces ...*trace.Trace) {
+	if len(traces) > 0 && traces[0].Limit != "" {
+		fmt.Fprintf(w, "Not followed further: %s.\n", traces[0].Limit)
 	}
 }
 

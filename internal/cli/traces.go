@@ -66,7 +66,7 @@ func printTraces(w io.Writer, traces []*trace.Trace) {
 	if len(traces) > most {
 		fmt.Fprintf(w, "\n%d more traces are left out; --json has them.\n", len(traces)-most)
 	}
-	if len(traces) > 0 {
+	if printLimit(w, traces...); len(traces) > 0 {
 		fmt.Fprintln(w)
 	}
 }

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"context"
+	"path/filepath"
 	"testing"
 
 	tasks "reprise.dev/reprise/internal/task"
@@ -12,6 +13,8 @@ import (
 // An Opened is a recording as a fleet with two workers has it, for the tests of packages that this one cannot import.
 type Opened struct {
 	Pulled, Remote *window.Window
+	Ordered        *window.Window // a lazy one, which has only the plan
+	Extend         func(ctx context.Context, lazy *window.Window, name string, wanted func(*window.Segment) bool) (*window.Window, error)
 	Plan           *window.Manifest
 	Dealer         *tasks.Dealer
 }
@@ -29,5 +32,17 @@ func Open(t *testing.T, w *window.Window, isLost func(*window.Segment) bool) (o 
 	})
 	must(t, err)
 	o.Remote = remote.Window
+
+	dir, m := filepath.Join(t.TempDir(), "ordered"), window.Plan(f.summaries, window.Span{From: w.From, To: w.To})
+	m.Choose(window.Choice{PlanOnly: true})
+	_, err = window.Write(t.Context(), dir, m, windowtest.Source(w.Chunk))
+	must(t, err)
+	o.Ordered = windowtest.Open(t, dir)
+	o.Extend = func(ctx context.Context, lazy *window.Window, name string, wanted func(*window.Segment) bool) (*window.Window, error) {
+		return lazy.Extension(ctx, name, func(m *window.Manifest) (window.Source, error) {
+			m.Choose(window.Choice{Segments: wanted, Frames: (&fakeWorker{fakeFleet: f}).Frames()})
+			return windowtest.Source(w.Chunk), nil
+		})
+	}
 	return o
 }

@@ -6,9 +6,11 @@ import (
 	"strings"
 	"testing"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/must"
 	"reprise.dev/reprise/internal/query/fleetsearch"
 	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/query/trace"
 	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/replay/replaytest"
 	"reprise.dev/reprise/internal/window"
@@ -57,6 +59,39 @@ func TestASearchThatIsDealtFindsWhatAPulledWindowsDoes(t *testing.T) {
 			if _, err := find(o.Remote, q); err == nil || !strings.Contains(err.Error(), "rarer text") {
 				t.Errorf("with too many finds, case %d gives %v", lost, err)
 			}
+		}
+	}
+}
+
+func TestATraceFollowsItsProcessesThroughASmallWindowAndOtherwiseSaysThatItDoesNot(t *testing.T) {
+	w := replaytest.Relay(t).Window
+	o := replay.Open(t, w, func(*window.Segment) bool { return false })
+	var id format.EventID
+	var want *trace.Trace
+	pulled, last := trace.New(inspect.New(o.Pulled)), o.Pulled.Processes[1].Segments[len(o.Pulled.Processes[1].Segments)-1]
+	for c := o.Pulled.Records(last); want == nil && c.Next(); {
+		id = last.Process.Event(c.Record.Seq)
+		want, _ = pulled.Trace(t.Context(), id) // most events have none
+	}
+	if want == nil || want.Limit != "" {
+		t.Fatalf("the pulled window's trace is %+v", want)
+	}
+	first := must.Get(o.Extend(t.Context(), o.Ordered, "first", func(s *window.Segment) bool { return s.ID() == last.ID() }))
+	for _, isSmall := range []bool{true, false} {
+		var got *trace.Trace
+		var needsAll bool
+		must.Get(trace.Fetcher{Extend: o.Extend}.Ask(t.Context(), o.Ordered, first, func(trace.Need) bool { return true }, func(tracer *trace.Tracer) (err error) {
+			if !isSmall {
+				tracer.SmallWindow = 0
+			}
+			got, err = tracer.Trace(t.Context(), id)
+			for need := range tracer.Needs {
+				needsAll = needsAll || need.Process == last.Process.ID && need.From <= last.Process.Segments[0].From && need.To >= o.Pulled.To
+			}
+			return err
+		}))
+		if needsAll != isSmall || (got.Limit == "") != isSmall {
+			t.Errorf("if the window is small (%v), it asks for the whole process (%v), and its limit is %q", isSmall, needsAll, got.Limit)
 		}
 	}
 }

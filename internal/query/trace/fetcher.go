@@ -86,6 +86,7 @@ func (f Fetcher) Ask(ctx context.Context, lazy, w *window.Window, fetches func(N
 	for {
 		tracer := latest.of(inspect.New(w))
 		tracer.Progress, tracer.Whole, tracer.receivers = f.Progress, logs, known
+		tracer.countPlan(lazy)
 		if err := f.connect(ctx, tracer, lazy); err != nil {
 			return nil, err
 		}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"debug/gosym"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -39,6 +40,8 @@ type Tracer struct {
 	logs   map[*window.Segment]*segmentLog
 	lives  map[*window.Segment]*life
 	wanted map[*window.Segment]bool // by the traces since the last load
+
+	planned uint64 // the events of a lazy window's plan, or more than SmallWindow if they were not counted
 
 	elsewhere Elsewhere // for a window that is Imageless
 
@@ -170,6 +173,32 @@ func withoutPayload(r abi.Record) abi.Record {
 		r.Data = nil
 	}
 	return r
+}
+
+// isSmall reports whether the window, or all the plan of a lazy one, is small enough for each process to be followed throughout.
+func (t *Tracer) isSmall() bool {
+	if t.planned == 0 {
+		t.planned = t.events(func(*window.Segment) bool { return true })
+	}
+	return t.planned <= t.SmallWindow
+}
+
+// countPlan notes the size of a lazy window's plan.
+func (t *Tracer) countPlan(lazy *window.Window) {
+	const manyGaps = 1000 // each process that it lacks is one, and so large a plan takes long to read
+	if !lazy.IsLazy() || t.planned != 0 {
+		return
+	}
+	t.planned = math.MaxUint64
+	if len(lazy.Missing) >= manyGaps {
+		return
+	}
+	if plan, err := lazy.SharedPlan(); err == nil && !plan.IsAbridged() { // fetching more will say why not
+		t.planned = 0
+		for _, s := range plan.SegmentsByID() {
+			t.planned += s.Last - s.First
+		}
+	}
 }
 
 // load replays the segments that are wanted.

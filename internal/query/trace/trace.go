@@ -86,6 +86,8 @@ type Trace struct {
 	// Missing says what the window cannot show. Uncertain has the calls that may be the request's, and are not proved to be.
 	Missing   []Caveat `json:"missing"`
 	Uncertain []Caveat `json:"uncertain"`
+	// Limit says how far its processes were followed, unless that was to the window's end.
+	Limit string `json:"limit,omitempty"`
 }
 
 // A NoRequestError says that an event belongs to no request.

@@ -171,6 +171,9 @@ func (t *Tracer) tree(root *node) *Trace {
 	b := &builder{t, &Trace{Missing: []Caveat{}, Uncertain: []Caveat{}}, map[*node]bool{}, map[string]bool{}}
 	b.visit(root, nil, "", 0)
 	b.listUncertainSpans()
+	if !t.isSmall() {
+		b.trace.Limit = "the window is large, so work that a process left in memory, with no timer or goroutine to show it, is looked for only in the epochs of its spans"
+	}
 	b.trace.TraceID = cmp.Or(root.traceID, onlyTraceID(b.trace.Spans))
 	return b.trace
 }

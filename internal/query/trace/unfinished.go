@@ -27,6 +27,9 @@ func (b *builder) followUp(n *node, s *Span) {
 	l, left := n.life, b.unfinished(n)
 	end := l.segments[len(l.segments)-1]
 	b.want(l.process, n.end(), n.end()+hindsight, false)
+	if b.isSmall() && b.in.IsLazy() { // as a pulled one is read
+		b.want(l.process, 0, b.in.To, false)
+	}
 	if len(left) > 0 || n.isUnanswered() && n.closed == 0 {
 		next := end.To
 		if later := l.process.Segment(end.Last + 1); later != nil {
