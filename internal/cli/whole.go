@@ -15,6 +15,7 @@ import (
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/catalog"
 	"reprise.dev/reprise/internal/task"
+	"reprise.dev/reprise/internal/threshold"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -82,16 +83,35 @@ func (a *app) checkOnWorker(ctx context.Context, dir string) (bool, error) {
 }
 
 // checkInTasks leads the check of an opened window. It returns nil if the fleet has no workers.
-func (a *app) checkInTasks(ctx context.Context, opened *window.Window, progress func(done, events uint64)) (*check.Report, error) {
+func (a *app) checkInTasks(ctx context.Context, opened *window.Window, thorough bool, progress func(done, events uint64)) (*check.Report, error) {
 	dealer, err := a.workersOf(ctx, opened)
 	if dealer == nil {
 		return nil, err
+	}
+	if !thorough && len(opened.Only) == 0 && processSeconds(opened) >= threshold.Of.MostOrdered {
+		return a.checkAsRecorded(ctx, dealer, opened, progress)
 	}
 	plan, err := a.pulledPlan(ctx, opened)
 	if err != nil {
 		return nil, err
 	}
 	return check.Deal(ctx, dealer, plan, progress)
+}
+
+// checkAsRecorded checks a window without ordering it.
+func (a *app) checkAsRecorded(ctx context.Context, dealer *task.Dealer, opened *window.Window, progress func(done, events uint64)) (*check.Report, error) {
+	c, err := a.catalogOf(opened)
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	plan, err := a.planAsRecorded(ctx, dealer, c, opened, func() *window.Manifest {
+		return replay.JoinedPlan(ctx, dealer, seal.Stretch{From: opened.From, To: opened.To}, c.Epochs(opened.From, opened.To))
+	})
+	if err != nil {
+		return nil, err
+	}
+	return check.DealAsRecorded(ctx, dealer, plan, progress)
 }
 
 type replayArgs struct {
@@ -205,9 +225,20 @@ func (a *app) replayInTasks(ctx context.Context, opened *window.Window, o replay
 	return replay.Deal(ctx, dealer, plan, o)
 }
 
-// replayAsRecorded replays a large window without ordering it. Its plan is joined from its epochs', so no machine reads all its summaries.
-func (a *app) replayAsRecorded(ctx context.Context, dealer *task.Dealer, c *catalog.Catalog, opened *window.Window, o replay.Options) (_ *replay.Verdict, err error) {
-	plan := o.Ahead.Plan(ctx, dealer)
+// replayAsRecorded replays a large window without ordering it.
+func (a *app) replayAsRecorded(ctx context.Context, dealer *task.Dealer, c *catalog.Catalog, opened *window.Window, o replay.Options) (*replay.Verdict, error) {
+	plan, err := a.planAsRecorded(ctx, dealer, c, opened, func() *window.Manifest { return o.Ahead.Plan(ctx, dealer) })
+	if err != nil {
+		return nil, err
+	}
+	a.label(plan)
+	return replay.Deal(ctx, dealer, plan, o)
+}
+
+// planAsRecorded returns a large window's plan, cut and not ordered. It is joined from its epochs', so no machine reads all its summaries.
+func (a *app) planAsRecorded(ctx context.Context, dealer *task.Dealer, c *catalog.Catalog, opened *window.Window, join func() *window.Manifest) (_ *window.Manifest, err error) {
+	defer a.whileQuiet(ctx, "planning the window")()
+	plan := join()
 	if plan == nil || plan.Whole() != nil || !plan.Fulfils(opened.Manifest) {
 		fmt.Fprintln(a.stderr, "The epochs' plans do not make up the window, so it is planned from all its summaries.")
 		if plan, err = c.PlanOpened(ctx, opened.Manifest, a.telling(catalog.Request{})); err != nil {
@@ -217,8 +248,7 @@ func (a *app) replayAsRecorded(ctx context.Context, dealer *task.Dealer, c *cata
 	if err := plan.CutAsRecorded(ctx, catalog.Cutter(dealer)); err != nil {
 		return nil, unfetched(ctx, opened, err)
 	}
-	a.label(plan)
-	return replay.Deal(ctx, dealer, plan, o)
+	return plan, nil
 }
 
 // dealtProgress is replayProgress, and also says what is known to be exact, in case the command is stopped.

@@ -23,7 +23,24 @@ type epochPlan struct {
 func (h *HeadStart) Plan(ctx context.Context, dealer *tasks.Dealer) *window.Manifest {
 	<-h.listed
 	all := h.plans
-	for h.plans = nil; ; {
+	h.plans = nil
+	return joinPlans(ctx, dealer, all)
+}
+
+// JoinedPlan is Plan with no head start, given a window's span and the planning epochs that touch it.
+func JoinedPlan(ctx context.Context, dealer *tasks.Dealer, span seal.Stretch, epochs []seal.Stretch) *window.Manifest {
+	all := make([]epochPlan, len(epochs))
+	for i, e := range epochs {
+		all[i].Stretch = seal.Stretch{From: max(e.From, span.From), To: min(e.To, span.To)}
+	}
+	if planLacking(ctx, dealer, all) != nil {
+		return nil
+	}
+	return joinPlans(ctx, dealer, all)
+}
+
+func joinPlans(ctx context.Context, dealer *tasks.Dealer, all []epochPlan) *window.Manifest {
+	for {
 		plans := make([]*window.Manifest, len(all))
 		parallel.For(len(all), func(i int) {
 			if encoded, err := unpacker().DecodeAll(all[i].packed, nil); err == nil {

@@ -28,6 +28,9 @@ type Sizes struct {
 	// MostOnOneMachine is how much of a large window one question may fetch and replay there, in seconds of one process. It is about
 	// 40 GB, and half an hour of eight cores. Beyond it the question is refused, so no build shrinks it.
 	MostOnOneMachine int64
+	// MostOrdered is the size from which a check takes a window as recorded, in the same unit. Ordering it would take over five minutes.
+	// That check proves less, so no build shrinks it.
+	MostOrdered int64
 	// FewestDealt is the size, in events, from which a pull has workers order a window. A smaller one takes a second or two here.
 	FewestDealt uint64
 	// LeastChecked is how many events a stretch of a check has at least, if its epochs are short. It is a few seconds of work.

@@ -15,6 +15,7 @@ var Of = Sizes{
 
 	LargeWindow:      1,
 	MostOnOneMachine: 500_000,
+	MostOrdered:      1_000_000,
 	FewestDealt:      1,
 	LeastChecked:     1,
 	MostPartsOfStub:  1,

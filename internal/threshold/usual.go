@@ -15,6 +15,7 @@ var Of = Sizes{
 
 	LargeWindow:      50_000,
 	MostOnOneMachine: 500_000,
+	MostOrdered:      1_000_000,
 	FewestDealt:      5_000_000,
 	LeastChecked:     4 << 20,
 	MostPartsOfStub:  10_000,

@@ -43,6 +43,9 @@ type Report struct {
 
 	Named []string `json:"-"` // the same, with their names
 
+	// AsRecorded says that the window was not ordered. Only the Paired deliveries were then checked, and nothing is said of closure or of the outside.
+	AsRecorded bool `json:"as_recorded,omitempty"`
+
 	// Part is set if only those epochs are there, and were checked.
 	Part window.Share `json:"part,omitzero"`
 
@@ -69,6 +72,8 @@ type Counts struct {
 	Inversions uint64 `json:"wall_clock_inversions"`
 	// Inputs counts the events by which a cause may have come from outside the record.
 	Inputs uint64 `json:"outside_inputs"`
+	// Unsettled counts, in a window that is taken as recorded, the messages that do not fit the sends which they name. Ordering may show why.
+	Unsettled uint64 `json:"unsettled,omitempty"`
 }
 
 func (c *Counts) add(d Counts) {
@@ -77,6 +82,7 @@ func (c *Counts) add(d Counts) {
 	c.Paired += d.Paired
 	c.Inversions += d.Inversions
 	c.Inputs += d.Inputs
+	c.Unsettled += d.Unsettled
 }
 
 // A tally is what some scans have found.
@@ -115,7 +121,7 @@ func inStretches(ctx context.Context, w *window.Window, progress func(done, even
 		if err := parallel.Each(ctx, slices.Concat(c.stretches[i:min(i+2, len(c.stretches))]...), c.scan); err != nil {
 			return nil, err
 		}
-		counts, err := join{w, c.endsOf}.run(ctx, segments)
+		counts, err := join{window: w, endsOf: c.endsOf}.run(ctx, segments)
 		if err != nil {
 			return nil, err
 		}

@@ -36,6 +36,7 @@ type hostStretch struct {
 type joinArgs struct {
 	Bare, Hosts format.Hash
 	Stretch     int
+	AsRecorded  bool
 }
 
 // passed is what some segments add to a report.
@@ -47,10 +48,21 @@ type passed struct {
 
 // Deal is Window for a plan that has been ordered and cut, whose data the dealer's tasks fetch.
 func Deal(ctx context.Context, dealer *task.Dealer, plan *window.Manifest, progress func(done, events uint64)) (*Report, error) {
-	return deal(ctx, dealer, plan, progress, threshold.Of.LeastChecked)
+	return deal(ctx, dealer, plan, progress, threshold.Of.LeastChecked, false)
 }
 
-func deal(ctx context.Context, dealer *task.Dealer, plan *window.Manifest, progress func(done, events uint64), least uint64) (*Report, error) {
+// DealAsRecorded is Deal for a plan that has been cut and not ordered.
+func DealAsRecorded(ctx context.Context, dealer *task.Dealer, plan *window.Manifest, progress func(done, events uint64)) (*Report, error) {
+	report, err := deal(ctx, dealer, plan, progress, threshold.Of.LeastChecked, true)
+	if err != nil {
+		return nil, err
+	}
+	// Only pairing tells a recorded peer behind a proxy from the outside.
+	report.AsRecorded, report.Order, report.Outside, report.Named, report.Inputs = true, Order{Basis: Unknown}, nil, nil, 0
+	return report, nil
+}
+
+func deal(ctx context.Context, dealer *task.Dealer, plan *window.Manifest, progress func(done, events uint64), least uint64, asRecorded bool) (*Report, error) {
 	if err := cmp.Or(plan.Whole(), joins(plan)); err != nil {
 		return nil, err
 	}
@@ -62,7 +74,7 @@ func deal(ctx context.Context, dealer *task.Dealer, plan *window.Manifest, progr
 	tasks := make([]task.Task[joinArgs], len(stretches))
 	for i, segments := range stretches {
 		// Its result is stored in the cluster that it runs in, so that is always the same.
-		args.Stretch = i
+		args.Stretch, args.AsRecorded = i, asRecorded
 		tasks[i] = task.Task[joinArgs]{
 			Args: args, Name: fmt.Sprint("check from epoch ", segments[0].Epoch), Cluster: segments[uint64(segments[0].Epoch)%uint64(len(segments))].Process.Cluster,
 			Weight: eventsOf(segments), Cores: coresToJoin, Leads: true, Priority: task.Prerequisite,
@@ -215,7 +227,7 @@ func (a joinArgs) join(ctx context.Context, env *task.Env) (p passed, _ error) {
 		}
 		maps.Copy(p.Clocks, s.Own.Clocks)
 	}
-	counts, err := join{w, func(s *window.Segment) (*ends, error) {
+	counts, err := join{window: w, asRecorded: a.AsRecorded, endsOf: func(s *window.Segment) (*ends, error) {
 		result, err := results[taskOf[s.ID()]]()
 		if e := result.Ends[s.ID()]; e != nil || err != nil {
 			return e, err

@@ -29,6 +29,10 @@ func (store) Close()                     {}
 
 // dealt checks a window's plan with a task for each epoch.
 func dealt(t *testing.T, w *window.Window, chunks store) (*check.Report, error) {
+	return dealtBy(t, w, chunks, check.DealByEpoch)
+}
+
+func dealtBy(t *testing.T, w *window.Window, chunks store, deal func(context.Context, *task.Dealer, *window.Manifest) (*check.Report, error)) (*check.Report, error) {
 	plan := windowtest.Open(t, w.Dir())
 	for _, p := range plan.Processes {
 		for _, s := range p.Segments {
@@ -37,7 +41,7 @@ func dealt(t *testing.T, w *window.Window, chunks store) (*check.Report, error) 
 	}
 	dealer := task.InProcess(func() (task.Fleet, error) { return chunks, nil })
 	defer dealer.Close()
-	return check.DealByEpoch(t.Context(), dealer, plan.Manifest)
+	return deal(t.Context(), dealer, plan.Manifest)
 }
 
 // chatter returns a window in which processes come and go, and messages take up to several epochs of ten seconds.
@@ -119,5 +123,33 @@ func TestACheckInTasksCatchesALieAboutAnotherEpoch(t *testing.T) {
 	_, want := check.Window(t.Context(), lie, nil)
 	if _, got := dealt(t, lie, lie.Chunk); want == nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("tasks give %v, and the window %v", got, want)
+	}
+}
+
+func TestACheckAsRecordedClaimsOnlyWhatItChecked(t *testing.T) {
+	asRecorded := func(w *window.Window, chunks store) (*check.Report, error) {
+		return dealtBy(t, w, chunks, func(ctx context.Context, dealer *task.Dealer, plan *window.Manifest) (*check.Report, error) {
+			return check.DealAsRecorded(ctx, dealer, plan, nil)
+		})
+	}
+	s := tell(t)
+	want := must.Get(check.Window(t.Context(), s.Window, nil))
+	if got := must.Get(asRecorded(s.Window, s.Chunk)); !got.AsRecorded || got.Closed || got.Basis != check.Unknown || got.Paired != want.Paired || got.Unsettled != 0 {
+		t.Errorf("of a sound window it says %+v", got)
+	}
+	lieAbout := func(isLie func(*abi.Record) bool) *window.Window {
+		return windowtest.Open(t, windowtest.Rewrite(t, s.Dir(), windowtest.Edit{Record: func(segment *window.Segment, r *abi.Record) {
+			if segment.Process.Name == "a" && r.Kind == abi.Write && isLie(r) {
+				r.Result = 1
+			}
+		}}))
+	}
+	kept := lieAbout(func(r *abi.Record) bool { return r.Seq == s.keptWrite.Seq })
+	if got, err := asRecorded(kept, kept.Chunk); err != nil || got.Unsettled != 1 {
+		t.Errorf("of a kept read that does not fit its write it says %+v, %v", got, err)
+	}
+	needed := lieAbout(func(r *abi.Record) bool { return r.Seq != s.keptWrite.Seq })
+	if _, err := asRecorded(needed, needed.Chunk); !errors.As(err, new(*window.Damaged)) {
+		t.Errorf("of a read that no write can regenerate it says %v", err)
 	}
 }

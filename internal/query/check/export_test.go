@@ -14,5 +14,5 @@ func ByEpoch(ctx context.Context, w *window.Window) (*Report, error) {
 
 // DealByEpoch is Deal, with a task for each epoch however short.
 func DealByEpoch(ctx context.Context, dealer *task.Dealer, plan *window.Manifest) (*Report, error) {
-	return deal(ctx, dealer, plan, nil, 1)
+	return deal(ctx, dealer, plan, nil, 1, false)
 }

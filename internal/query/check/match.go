@@ -17,6 +17,8 @@ type join struct {
 	window *window.Window
 	// endsOf returns any segment's, or nil if that is in another part of the window. It is called from several goroutines.
 	endsOf func(*window.Segment) (*ends, error)
+	// asRecorded says that the window is not ordered, so the tag of a read that keeps its payload may yet be overridden, or its stamp raised.
+	asRecorded bool
 }
 
 // A taking is the reads that one segment has of one sender.
@@ -73,7 +75,11 @@ func (m *matcher) match(all []taking) error {
 	for _, t := range all {
 		for reads := (list{b: t.reads}); len(reads.b) > 0; {
 			reads.getRead(&r)
-			if err := m.read(t.reader, &r); m.err != nil || err != nil {
+			err := m.read(t.reader, &r)
+			if err != nil && m.asRecorded && r.kept {
+				m.counts.Unsettled, err = m.counts.Unsettled+1, nil
+			}
+			if m.err != nil || err != nil {
 				return cmp.Or(m.err, err)
 			}
 		}
