@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"strings"
 
 	"reprise.dev/reprise/internal/replay"
 	"reprise.dev/reprise/internal/task"
@@ -39,6 +40,9 @@ func (e *commandError) Unwrap() error { return e.cause }
 func failureOf(err error) *commandError {
 	e := exitFor(err)
 	failed := &commandError{Code: e.code, Text: err.Error(), cause: err}
+	if r, ok := errors.AsType[*window.Resumable](err); ok { // a task's folder is not the user's to carry on from
+		failed.Text = strings.Replace(failed.Text, r.Error(), r.Err.Error(), 1)
+	}
 	if e.report != nil {
 		failed.Report, _ = json.Marshal(e.report) // the code and the text still tell
 	}

@@ -129,6 +129,7 @@ var listInner = tasks.Define("replay.inner", func(ctx context.Context, env *task
 
 // replay deals each epoch's segments as soon as they are listed, since an epoch with no stored plan takes much longer than the rest.
 func (h *HeadStart) replay(ctx context.Context, dealer *tasks.Dealer, lists []tasks.Task[innerArgs]) {
+	var wasted uint64                  // as in dealing.run
 	var listed []tasks.Task[batchArgs] // without their excerpts, under mu
 	list := func(ctx context.Context, add func([]tasks.Task[batchArgs]) error) error {
 		defer close(h.listed)
@@ -148,7 +149,7 @@ func (h *HeadStart) replay(ctx context.Context, dealer *tasks.Dealer, lists []ta
 	_ = replayBatch.RunAsListed(ctx, dealer, list, tasks.Hooks[batchResult]{ // Deal meets any failure again
 		Progress: func(done, total uint64) {
 			h.report(func() {
-				if h.done = done; !h.knowsWindow {
+				if h.done = done - min(wasted, done); !h.knowsWindow {
 					h.total = total
 				}
 			})
@@ -157,6 +158,7 @@ func (h *HeadStart) replay(ctx context.Context, dealer *tasks.Dealer, lists []ta
 			h.mu.Lock()
 			defer h.mu.Unlock()
 			h.costs.note(r.Process, r.Began, r.Ended)
+			wasted += r.unreplayed(listed[i].Weight)
 			if host := (hostid.ID{Cluster: listed[i].Cluster, Name: listed[i].Near}); len(r.Uncached) > 0 || len(r.Outcomes) > 0 {
 				h.cached[host] = h.cached[host] || len(r.Uncached) == 0
 			}

@@ -48,6 +48,17 @@ type batchResult struct {
 	Began, Ended Cost
 }
 
+// unreplayed returns how much of its task's weight has yet to be replayed, for want of frames.
+func (r *batchResult) unreplayed(weight uint64) uint64 {
+	if len(r.Uncached) == 0 {
+		return 0
+	}
+	for _, o := range r.Outcomes {
+		weight -= min(o.Events, weight)
+	}
+	return weight
+}
+
 // A segmentOutcome is an outcome, as it is sent and stored.
 type segmentOutcome struct {
 	Segment window.SegmentID

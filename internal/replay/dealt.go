@@ -255,15 +255,16 @@ func (d *dealing) knowledge() [3]int {
 }
 
 func (d *dealing) run(ctx context.Context, round []tasks.Task[batchArgs], take func(int, batchResult, string) error) error {
-	before := d.done
+	before, wasted := d.done, uint64(0) // a task that has found its frames gone has done nothing
 	return replayBatch.Run(ctx, d.dealer, round, tasks.Hooks[batchResult]{
 		Done: func(i int, r batchResult, worker string) error {
 			d.costs.note(r.Process, r.Began, r.Ended)
+			wasted += r.unreplayed(round[i].Weight)
 			return take(i, r, worker)
 		},
 		Progress: func(done, of uint64) {
 			if d.options.Progress != nil {
-				d.options.Progress(before+uint64(float64(d.total-before)*float64(done)/float64(of)), d.total)
+				d.options.Progress(before+uint64(float64(d.total-before)*float64(done-min(wasted, done))/float64(of)), d.total)
 			}
 		},
 	})

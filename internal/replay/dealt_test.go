@@ -412,3 +412,16 @@ func TestAWindowThatIsNotOrderedIsReplayedFromItsEpochsPlans(t *testing.T) {
 		}
 	}
 }
+
+func TestATaskThatFindsItsFramesGoneIsNoProgress(t *testing.T) {
+	f, w := uncachedRelay(t)
+	_, plan := f.ordered(t, w.From, w.To)
+	var percent uint64
+	d := newDealing(f.dealer(t, false), plan, Options{Progress: func(done, total uint64) { percent = 100 * done / total }})
+	for _, s := range d.segments {
+		d.pending[s], d.total = true, d.total+s.Events()
+	}
+	if must(t, d.replayPending(t.Context())); percent > 100*d.done/d.total+1 || len(d.pending) == 0 {
+		t.Errorf("with %d of %d events replayed, it tells of %d%%", d.done, d.total, percent)
+	}
+}

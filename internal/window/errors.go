@@ -52,3 +52,15 @@ type NoEvent struct{ text string }
 func (e *NoEvent) Error() string { return e.text }
 
 func noEvent(format string, args ...any) error { return &NoEvent{fmt.Sprintf(format, args...)} }
+
+// A Resumable is the error of a Write that has kept what it fetched.
+type Resumable struct {
+	Err error
+	dir string
+}
+
+func (r *Resumable) Error() string {
+	return fmt.Sprintf("%v\nWhat has come so far is kept in %s, and the same command carries on from there", r.Err, r.dir)
+}
+
+func (r *Resumable) Unwrap() error { return r.Err }
