@@ -26,7 +26,7 @@ func TestATagThatNamesTheWrongWriteIsNotExactOnWorkers(t *testing.T) {
 	w := altered(t, sound, reader, read.Seq, func(r *abi.Record) { r.Sent = wrong })
 	f := newFakeFleet(t, w, sound)
 	pulled, plan := f.ordered(t, w.From, w.To)
-	failure[*Divergence](t, pulled, Options{})
+	_ = failure[*Divergence](t, pulled, Options{})
 	for workers := range 3 { // by the last, every segment's outcome has been stored
 		_, err := f.deal(t, plan, Options{}, make([]bool, workers)...)
 		if d, _ := errors.AsType[*Divergence](err); d == nil || d.Event.Seq != wrong {
