@@ -43,11 +43,11 @@ func (t *toolRun) link() error {
 	return bindGoroutineLocals(t.flag("-o"))
 }
 
-//go:embed filters.c.txt
-var filterWrappers []byte
+//go:embed wrappers.c.txt
+var wrappers []byte
 
 // linkWithC links a library-only build. If Go's linker hands it to C's, that also wraps the functions by which C code
-// installs a seccomp filter. A toolchain that cannot do so links it as it is.
+// installs a seccomp filter, opens a file or connects. A toolchain that cannot do so links it as it is.
 func (t *toolRun) linkWithC() error {
 	mode, flags := "exe", ""
 	for i, arg := range t.args {
@@ -62,13 +62,16 @@ func (t *toolRun) linkWithC() error {
 			flags = value
 		}
 	}
-	source := filepath.Join(filepath.Dir(t.flag("-o")), "reprise_filters.c")
-	if mode != "exe" && mode != "pie" || strings.Contains(source, "'") || os.WriteFile(source, filterWrappers, 0o600) != nil {
+	source := filepath.Join(filepath.Dir(t.flag("-o")), "reprise_wrappers.c")
+	if mode != "exe" && mode != "pie" || strings.Contains(source, "'") || os.WriteFile(source, wrappers, 0o600) != nil {
 		return t.exec()
 	}
 	// Go's linker tries flags out on an empty program, and would pass those that begin with -Wl to it.
 	// Debug information would name the temporary folder.
-	flags += " -fPIC -g0 '" + source + "' -Xlinker --wrap=syscall -Xlinker --wrap=prctl -Xlinker --wrap=seccomp_load"
+	flags += " -fPIC -g0 '" + source + "'"
+	for function := range strings.FieldsSeq("syscall prctl seccomp_load open open64 fopen fopen64 connect") {
+		flags += " -Xlinker --wrap=" + function
+	}
 	printed, err := try(slices.Insert(slices.Clone(t.args), len(t.args)-1, "-extldflags="+flags))
 	if err != nil {
 		return t.exec()

@@ -155,6 +155,20 @@ func TestFilesAndSocketsOfCCodeAreNoticed(t *testing.T) {
 	}
 }
 
+func TestWhatCCodeOpensForAMomentIsNoticed(t *testing.T) {
+	t.Parallel()
+	needs.Programs(t)
+	r := record(t, pace{epoch: endless})
+	r.startCommand("brief", command(t, portableWithC.path(t), "brief"))
+	r.waitUntil("it has opened both", func() bool { return read(t, r.in("brief.out")) != "" })
+	r.waitUntil("both are noticed", func() bool {
+		return r.ringOf(r.processes["brief"].Process.Pid).InC == abi.UnseenFiles|abi.UnseenSockets
+	})
+	must(t, os.WriteFile(r.in("work/done"), nil, 0o600))
+	r.wait(0)
+	r.finish()
+}
+
 // The driver cannot keep its descriptors from C code. The service must go on, and the recording must say that it has ended.
 func TestAServiceWhoseCCodeClosesEveryDescriptorGoesOn(t *testing.T) {
 	t.Parallel()

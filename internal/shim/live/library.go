@@ -70,6 +70,7 @@ func (d *driver) prepareChild(c *port.Call) {
 func (d *driver) checkDescriptors(c *port.Call) {
 	var cause kernel.Text
 	d.clock.read()
+	d.noteUnseen(abi.Unseen(c.Args[2]))
 	if c.Args[0] == port.Foreseen {
 		d.foreseeFilter(filterAt(c.Args[1]))
 		c.Args[0] = 0

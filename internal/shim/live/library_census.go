@@ -6,7 +6,8 @@ import (
 )
 
 // C code makes its own system calls. So the driver goes round the process's descriptors, a few at a poll, and looks
-// for files and sockets that Go code has never used. One that it finds in two rounds is taken to be C's.
+// for files and sockets that Go code has never used. One that it finds in two rounds is taken to be C's. Briefer ones
+// are reported by the wrappers that the service is linked with.
 type descriptorScan struct {
 	next     int32
 	lookedAt int64 // by the monotonic clock
@@ -61,10 +62,17 @@ func (d *fileLayer) examine(fd int32) {
 	}
 	for _, earlier := range &c.suspects[0] {
 		if earlier == inode {
-			ring().InC |= kind
+			d.noteUnseen(kind)
 		}
 	}
-	if ring().InC&kind == abi.UnseenSockets {
+}
+
+func (d *fileLayer) noteUnseen(kinds abi.Unseen) {
+	news := kinds &^ ring().InC
+	if news != 0 {
+		ring().InC |= news
+	}
+	if news&abi.UnseenSockets != 0 {
 		d.fallback.cause.Add("; that code has network connections")
 		d.checkpoints.due = 0 // so the next question begins a segment with this cause
 	}

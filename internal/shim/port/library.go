@@ -17,6 +17,7 @@ const OpParent abi.Op = 2101
 
 // OpIntact asks whether the driver still has its descriptors, which C code may close, and the calls that it needs, which a filter may forbid. If the Result is 0 it does not:
 // the rest of the process's life is a hole, and nothing more may be asked. So it is if the argument is the errno of a failure to poll them.
+// Its third argument is the abi.Unseen that C code is known to have opened.
 const OpIntact abi.Op = 2102
 
 // Unjudged is the argument of OpIntact before a seccomp filter that the driver cannot judge. The Result is then 0 too.

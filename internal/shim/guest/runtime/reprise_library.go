@@ -41,7 +41,7 @@ func init() {
 	repriseHideVariables()
 	overrideWrite = reprisePrint
 	exithook.Add(exithook.Hook{F: func() { repriseExit(0) }}) // the first to be added runs last
-	repriseFilterOfC.process = uint64(getpid())
+	repriseFromC.process = uint64(getpid())
 	go repriseRelay()
 }
 

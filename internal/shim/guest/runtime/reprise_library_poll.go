@@ -25,8 +25,11 @@ var reprisePolls struct {
 
 // repriseIsIntact reports whether recording can go on. If it cannot, the process goes on as stock Go.
 func repriseIsIntact() bool {
-	if (iscgo || kernel.OwnFilters != 0) && repriseOn && repriseNote(port.OpIntact, 0) == 0 {
-		repriseOn = false
+	if (iscgo || kernel.OwnFilters != 0) && repriseOn {
+		c := port.Call{Op: port.OpIntact, Args: [6]uintptr{2: uintptr(atomic.Load64(&repriseFromC.unseen))}}
+		if repriseAsk(&c) == 0 {
+			repriseOn = false
+		}
 	}
 	return repriseOn
 }
@@ -53,7 +56,7 @@ var repriseWakeups [shim.MaxWakeups]shim.Wakeup
 // repriseRelay asks the driver for Wakeups whenever it may have some.
 func repriseRelay() {
 	const period = 20e6 // ns
-	defer atomic.Store64(&repriseFilterOfC.process, 0)
+	defer atomic.Store64(&repriseFromC.process, 0)
 	defer reprisePolls.ended.Store(1)
 	defer repriseReturnDescriptors()
 	for !notetsleepg(&reprisePolls.first, period) && repriseRelayGoesOn() {

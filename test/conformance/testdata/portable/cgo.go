@@ -7,6 +7,7 @@ package main
 void shoutOnAThread(char *text);
 void openFile(void);
 void openSocket(void);
+void openBriefly(void);
 void installFilter(char *how);
 */
 import "C"
@@ -30,10 +31,13 @@ func init() {
 	filterInC = func(how string) { C.installFilter(C.CString(how)) }
 	tidyInC = func() { C.closefrom(3) }
 	openInC = func(what string) {
-		if what == "file" {
+		switch what {
+		case "file":
 			C.openFile()
-		} else {
+		case "socket":
 			C.openSocket()
+		default:
+			C.openBriefly()
 		}
 	}
 	shout = func(text string) string {

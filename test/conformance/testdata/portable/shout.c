@@ -3,6 +3,7 @@
 #include <ctype.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
+#include <netinet/in.h>
 #include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -34,6 +35,14 @@ void openFile(void) {
 }
 
 void openSocket(void) { socket(AF_INET, SOCK_STREAM, 0); }
+
+void openBriefly(void) {
+	struct sockaddr_in nobody = {.sin_family = AF_INET, .sin_port = htons(9), .sin_addr = {htonl(INADDR_LOOPBACK)}};
+	int fd = socket(AF_INET, SOCK_DGRAM, 0);
+	connect(fd, (struct sockaddr *)&nobody, sizeof nobody); // this sends nothing
+	close(fd);
+	fclose(fopen("of-c", "w"));
+}
 
 // forbid installs a filter that kills for one call, in the way that is named.
 static void *forbid(void *how) {
