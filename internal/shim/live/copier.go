@@ -69,6 +69,7 @@ func copyAhead() {
 	d, c := kernel.At[driver](port.State), theCopier()
 	kernel.SetSignalMask(^uint64(0))
 	faults, pagemap := d.checkpoints.tracker.Descriptors()
+	beginCopyingFiles()
 	if d.checkpoints.unshares && !unshareBelow(max(d.folder, d.poller.bell, faults, pagemap)+1) {
 		*heldByHelper() = 0
 		c.setState(d, failed)

@@ -88,3 +88,19 @@ func TestAnExitWaitsLittleForAStoppedAgentToMakeRoomForItsBinary(t *testing.T) {
 		t.Errorf("it waits for %v", patience)
 	}
 }
+
+func TestACloseDoesNotWaitForACopierThatHasYetToRun(t *testing.T) {
+	b := newBench(t)
+	reserve(t, sharedAt, abi.PageSize)
+	*heldByHelper() = helperShares
+	for fd := range int64(2) { // as close_range does
+		b.forget(b.addSocket(100+fd, kernel.FamilyUnix, stream).fd)
+	}
+	if state := *heldByHelper(); state != helperIsBarred {
+		t.Fatalf("during the close, the helper's state is %d", state)
+	}
+	b.afterClose(abi.Syscall)
+	if beginCopyingFiles(); *heldByHelper() != helperHasCopies {
+		t.Errorf("once the copier has run, its state is %d", *heldByHelper())
+	}
+}

@@ -12,7 +12,7 @@ import (
 func TestKnownIssueClosingAUnixSocketWaitsForACheckpointsHelper(t *testing.T) {
 	b := newBench(t)
 	reserve(t, sharedAt, abi.PageSize)
-	*heldByHelper() = 1
+	*heldByHelper() = helperHasCopies
 	s := b.addSocket(100, kernel.FamilyUnix, stream)
 	s.connected = true
 	if b.forget(s.fd); *heldByHelper() == 0 {
