@@ -17,16 +17,15 @@ import (
 // mostDelayed bounds the memory of a process's delayed datagrams, in bytes.
 const mostDelayed = 4 << 20
 
-// A delayed datagram heads a mapping of its own, and its payload follows it. A socket's are linked in the order in which they are due.
+// A delayed datagram is followed by its control messages, its sender's address and its payload.
 type delayed struct {
-	next    uintptr
-	mapped  uintptr // the size of the mapping
-	due     int64   // in the fleet's time
-	since   uint64  // the event that delayed it
-	size    uintptr
-	source  address
-	control [512]byte
-	used    uintptr // of control
+	next  uintptr // of its socket's, in the order in which they are due
+	block uintptr
+	due   int64  // in the fleet's time
+	since uint64 // the event that delayed it
+
+	size                    uint32
+	controlSize, sourceSize uint16
 
 	// These are for the record of its read.
 	kind               abi.Kind
@@ -34,57 +33,109 @@ type delayed struct {
 	peer, sent, offset uint64
 }
 
-func (h *delayed) payload() []byte { return kernel.Bytes(kernel.Addr(h)+unsafe.Sizeof(*h), h.size) }
+func (h *delayed) parts() (control, source, payload []byte) {
+	all := kernel.Bytes(kernel.Addr(h)+unsafe.Sizeof(*h), uintptr(h.controlSize)+uintptr(h.sourceSize)+uintptr(h.size))
+	return all[:h.controlSize], all[h.controlSize:][:h.sourceSize], all[h.controlSize+h.sourceSize:]
+}
+
+// A delayedBlock heads a mapping that datagrams are put in one after another, and that ends with the last of them.
+// It is small, since one long delay keeps the whole of it.
+type delayedBlock struct{ size, used, count uintptr }
+
+// delayedBlocks are those of all sockets.
+type delayedBlocks struct {
+	latest, mapped uintptr
+}
+
+// reserve makes sure that the latest block has so many bytes free, and reports whether it could.
+func (t *delayedBlocks) reserve(size uintptr) bool {
+	if b := kernel.At[delayedBlock](t.latest); b != nil && b.used+size <= b.size {
+		return true
+	}
+	size = (unsafe.Sizeof(delayedBlock{}) + size + abi.PageSize - 1) &^ (abi.PageSize - 1)
+	if t.mapped+size > mostDelayed {
+		return false
+	}
+	at := kernel.Call(kernel.SysMmap, 0, size, kernel.ProtRead|kernel.ProtWrite, kernel.MapPrivate|kernel.MapAnonymous, ^uintptr(0), 0)
+	if at < 0 {
+		return false
+	}
+	t.latest, t.mapped = uintptr(at), t.mapped+size
+	*kernel.At[delayedBlock](t.latest) = delayedBlock{size: size, used: unsafe.Sizeof(delayedBlock{})}
+	return true
+}
+
+// add copies a datagram to the room that has been reserved.
+func (t *delayedBlocks) add(control, source, payload []byte) *delayed {
+	b := kernel.At[delayedBlock](t.latest)
+	h := kernel.At[delayed](t.latest + b.used)
+	h.block, h.controlSize, h.sourceSize, h.size = t.latest, uint16(len(control)), uint16(len(source)), uint32(len(payload))
+	toControl, toSource, toPayload := h.parts()
+	size := copy(toControl, control) + copy(toSource, source) + copy(toPayload, payload)
+	b.used, b.count = (b.used+unsafe.Sizeof(*h)+uintptr(size)+7)&^7, b.count+1
+	return h
+}
+
+func (t *delayedBlocks) freeIfEmpty(block uintptr) {
+	b := kernel.At[delayedBlock](block)
+	if b.count > 0 {
+		return
+	}
+	if t.mapped -= b.size; t.latest == block {
+		t.latest = 0
+	}
+	kernel.Call3(kernel.SysMunmap, block, b.size, 0)
+}
 
 // setAside takes the next datagram from the kernel, to be read at a time, and reports whether it could.
 func (d *netLayer) setAside(s *socket, due int64) bool {
 	if s.kind != datagram || !s.watched() || s.polled || s.copied || s.modeSet {
 		return false
 	}
-	p := d.peekDatagram(s)
+	p, t := d.peekDatagram(s), &theFlows().delayed
 	var m kernel.Msghdr
+	var source address
+	var control [512]byte
 	size := kernel.Call3(kernel.SysRecvmsg, uintptr(s.fd), kernel.Addr(&m), kernel.MsgPeek|kernel.MsgTruncated|kernel.MsgDontWait)
 	mayBringFiles := s.family == kernel.FamilyUnix && m.Flags&kernel.MsgControlTruncated != 0
-	mapped := (unsafe.Sizeof(delayed{}) + uintptr(size) + abi.PageSize - 1) &^ (abi.PageSize - 1)
-	if size < 0 || mayBringFiles || theFlows().delayed+mapped > mostDelayed {
+	if size < 0 || size > port.MaxPayload || mayBringFiles || !t.reserve(unsafe.Sizeof(delayed{})+uintptr(len(control)+len(source.bytes))+uintptr(size)) {
 		return false
 	}
-	at := kernel.Call(kernel.SysMmap, 0, mapped, kernel.ProtRead|kernel.ProtWrite, kernel.MapPrivate|kernel.MapAnonymous, ^uintptr(0), 0)
-	if at < 0 {
+	payload := kernel.Iovec{Base: kernel.Addr(&d.stage.Payload), Len: uintptr(size)} // the answer in hand has none
+	m = kernel.Msghdr{
+		Name: kernel.Addr(&source.bytes), NameLen: uint32(len(source.bytes)), Iov: kernel.Addr(&payload), IovLen: 1,
+		Control: kernel.Addr(&control), ControlLen: uintptr(len(control)),
+	}
+	if size = kernel.Call3(kernel.SysRecvmsg, uintptr(s.fd), kernel.Addr(&m), kernel.MsgDontWait); size < 0 {
+		t.freeIfEmpty(t.latest)
 		return false
 	}
-	h := kernel.At[delayed](uintptr(at))
-	h.mapped, h.due, h.since, h.size = mapped, due, d.log.seq, uintptr(size)
-	theFlows().delayed += mapped
-	if !h.receive(s) {
-		h.free()
-		return false
-	}
+	h := t.add(control[:m.ControlLen], source.bytes[:m.NameLen], d.stage.Payload[:size])
+	h.due, h.since = due, d.log.seq
 	d.nameDelayed(s, h, &p)
-	link := &s.delayed
-	for *link != 0 && kernel.At[delayed](*link).due <= due {
-		link = &kernel.At[delayed](*link).next
-	}
-	h.next, *link = *link, uintptr(at)
+	s.insertDelayed(h)
 	return true
 }
 
-func (h *delayed) receive(s *socket) bool {
-	vector := kernel.Iovec{Base: kernel.Base(h.payload()), Len: h.size}
-	m := kernel.Msghdr{
-		Name: kernel.Addr(&h.source.bytes), NameLen: uint32(len(h.source.bytes)), Iov: kernel.Addr(&vector), IovLen: 1,
-		Control: kernel.Addr(&h.control), ControlLen: uintptr(len(h.control)),
+func (s *socket) insertDelayed(h *delayed) {
+	link := &s.delayed
+	if last := kernel.At[delayed](s.lastDelayed); s.delayed != 0 && last.due <= h.due { // as nearly all are
+		link = &last.next
 	}
-	size := kernel.Call3(kernel.SysRecvmsg, uintptr(s.fd), kernel.Addr(&m), kernel.MsgDontWait)
-	h.size, h.source.size, h.used = uintptr(max(size, 0)), m.NameLen, m.ControlLen
-	return size >= 0
+	for *link != 0 && kernel.At[delayed](*link).due <= h.due {
+		link = &kernel.At[delayed](*link).next
+	}
+	if h.next, *link = *link, kernel.Addr(h); h.next == 0 {
+		s.lastDelayed = kernel.Addr(h)
+	}
 }
 
 // nameDelayed finds the datagram's write now, since the read of a later one from its sender would drop its tag.
 func (d *netLayer) nameDelayed(s *socket, h *delayed, p *peeked) {
 	var read port.Call
 	var x exchange
-	read.Op, x.shape.Room, x.payload = kernel.SysRead, h.size, spanOf(h.payload())
+	_, _, payload := h.parts()
+	read.Op, x.shape.Room, x.payload = kernel.SysRead, uintptr(h.size), spanOf(payload)
 	x.call = kernel.At[port.Call](kernel.Addr(&read)) // this stack never moves
 	r := &x.record
 	r.Kind, r.Result = abi.Syscall, int64(h.size)
@@ -108,12 +159,14 @@ func (d *netLayer) readDelayed(x *exchange, s *socket) bool {
 		return false
 	}
 	d.loadPayload(x, &d.stage)
-	d.took(x, &d.stage, d.stage.Receive(&x.shape, h.payload(), h.source.bytes[:h.source.size], h.control[:h.used]))
+	control, from, payload := h.parts()
+	d.took(x, &d.stage, d.stage.Receive(&x.shape, payload, from, control))
 	r.Kind, r.Flags, r.Peer, r.Sent, r.Offset = h.kind, r.Flags|h.flags, h.peer, h.sent, h.offset
 	if r.Result == 0 && r.Flags&abi.Tagged == 0 {
 		r.Kind, r.Flags = abi.Syscall, r.Flags&^h.flags
 	}
-	s.nameUnaskedSource(x, &h.source)
+	source := addressAt(kernel.Base(from), uintptr(len(from)))
+	s.nameUnaskedSource(x, &source)
 	if flagsOf(x)&kernel.MsgPeek == 0 {
 		s.dropFirstDelayed()
 	}
@@ -123,10 +176,6 @@ func (d *netLayer) readDelayed(x *exchange, s *socket) bool {
 func (s *socket) dropFirstDelayed() {
 	h := kernel.At[delayed](s.delayed)
 	s.delayed = h.next
-	h.free()
-}
-
-func (h *delayed) free() {
-	theFlows().delayed -= h.mapped
-	kernel.Call3(kernel.SysMunmap, kernel.Addr(h), h.mapped, 0)
+	kernel.At[delayedBlock](h.block).count--
+	theFlows().delayed.freeIfEmpty(h.block)
 }

@@ -3,7 +3,6 @@ package live
 import (
 	"bytes"
 	"fmt"
-	"runtime"
 	"syscall"
 	"testing"
 
@@ -13,11 +12,11 @@ import (
 	"reprise.dev/reprise/internal/shim/port"
 )
 
+var readRoom [100]byte
+
 // read returns what a read takes under the plan, or "".
 func (f faulted) read() string {
-	room := make([]byte, port.MaxPayload)
-	defer runtime.KeepAlive(room)
-	x := describe(&port.Call{Op: kernel.SysRead, Args: [6]uintptr{uintptr(f.socket.fd), kernel.Base(room), 100}})
+	x := describe(&port.Call{Op: kernel.SysRead, Args: [6]uintptr{uintptr(f.socket.fd), kernel.Addr(&readRoom), uintptr(len(readRoom))}})
 	f.syscall(x)
 	return string(x.payload.bytes())
 }
@@ -31,17 +30,37 @@ func TestADelayedDatagramLetsThoseBehindItPass(t *testing.T) {
 	}
 	f.send("later")
 	host().ClockOffset += 3700e6
-	if first, second := f.read(), f.read(); first != "delayed" || second != "later" || theFlows().delayed != 0 {
-		t.Errorf("once it was due, the reads took %q and %q, and %d bytes are held", first, second, theFlows().delayed)
+	if first, second := f.read(), f.read(); first != "delayed" || second != "later" || theFlows().delayed.mapped != 0 {
+		t.Errorf("once it was due, the reads took %q and %q, and %d bytes are held", first, second, theFlows().delayed.mapped)
+	}
+}
+
+func TestManySmallDatagramsCanBeDelayed(t *testing.T) {
+	f := newFaulted(t, syscall.SOCK_DGRAM, abi.Rule{Kind: abi.Delay, By: 3600e6})
+	const count = 20_000
+	for i := range count {
+		f.send(fmt.Sprintf("%047d", i))
+		if f.read(); f.socket.judged != 0 {
+			t.Fatalf("datagram %d holds up those behind it", i)
+		}
+	}
+	host().ClockOffset += 3700e6
+	for i := range count {
+		if got := f.read(); got != fmt.Sprintf("%047d", i) {
+			t.Fatalf("read %d took %q", i, got)
+		}
+	}
+	if mapped := theFlows().delayed.mapped; mapped != 0 {
+		t.Errorf("%d bytes are still held", mapped)
 	}
 }
 
 func TestDelayedDatagramsAreBoundedAndEndWithTheirFaultOrSocket(t *testing.T) {
 	f := newFaulted(t, syscall.SOCK_DGRAM, abi.Rule{Kind: abi.Delay, By: 3600e6})
-	for i := range mostDelayed/abi.PageSize + 5 {
+	for i := 0; f.socket.judged == 0; i++ {
 		f.send(fmt.Sprint(i))
-		if got := f.read(); got != "" || theFlows().delayed > mostDelayed {
-			t.Fatalf("a read took %q, and %d bytes are held", got, theFlows().delayed)
+		if got := f.read(); got != "" || theFlows().delayed.mapped > mostDelayed {
+			t.Fatalf("a read took %q, and %d bytes are held", got, theFlows().delayed.mapped)
 		}
 	}
 	f.log.seq++
@@ -49,8 +68,8 @@ func TestDelayedDatagramsAreBoundedAndEndWithTheirFaultOrSocket(t *testing.T) {
 	if first, second := f.read(), f.read(); first != "0" || second != "1" {
 		t.Errorf("once the fault was cleared, the reads took %q and %q", first, second)
 	}
-	if f.closeSocket(f.socket, f.socket.fd); theFlows().delayed != 0 {
-		t.Errorf("%d bytes are held for a closed socket", theFlows().delayed)
+	if f.closeSocket(f.socket, f.socket.fd); theFlows().delayed.mapped != 0 {
+		t.Errorf("%d bytes are held for a closed socket", theFlows().delayed.mapped)
 	}
 }
 

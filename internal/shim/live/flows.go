@@ -122,7 +122,7 @@ type flows struct {
 	arrivals           [1 << 18]arrival
 	peeked             [1 << 16]byte
 	bursts             bursts
-	delayed            uintptr                             // the bytes that delayed datagrams take
+	delayed            delayedBlocks
 	all                [2*maxSockets + spareFlows + 1]flow // only its start is mapped; see sockets.grow
 }
 
