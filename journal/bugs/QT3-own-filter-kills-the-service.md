@@ -21,6 +21,7 @@ A library-only build follows the `seccomp` and `prctl` calls of package syscall.
 It cannot judge a filter that `AllThreadsSyscall` installs, or any on arm64, so it stops recording before those. That was not run on arm64.
 **Filters of C code (KB37).** When C's linker links a library-only build, `reprise build` has it wrap `prctl`, `syscall` and `seccomp_load` (`instrument/wrappers.c.txt`). A wrapper leaves the filter in a variable of the runtime, and waits until the relay has shown it to the driver, which judges it like any other. That took 19 to 31 ms with libseccomp 2.5.4. A filter for one thread that never runs Go is ignored.
 The wrapper does not call Go: a C thread that has done so makes calls as it ends, for which its filter may kill. Defining those functions in the binary would also reach shared libraries, but would bypass a sanitizer's or a preloaded library's own, even unrecorded.
+At first the wrapper of `seccomp_load` exported the program to a `memfd_create`, and a test of the fix found that an earlier filter may kill for that. The driver now gives it a file in the host folder, and the wrappers make only calls that Go's runtime makes.
 It was run with a static link, gold, `g++`, PIE and Go 1.27. If the link fails with the wrappers, it is made without them.
 **Left.** A filter by inline assembly, or by another shared library's own call, is not seen. For the first no design within the process can do better: to learn of a filter takes a system call, for which the filter may kill.
 **Tests.** `TestAServiceOutlivesItsOwnFilter` in `test/conformance`, and `TestAFilterIsJudgedAsLinuxJudgesIt` in `internal/shim/kernel`, which compares 40 random programs with the kernel. `TestALockedGoroutineOutlivesAFilterAgainstArchPrctl` and `TestALibraryOnlyBuildOutlivesItsOwnFilter` have the later fixes. `TestAServiceOutlivesAFilterOfItsCCode` has the wrappers, and `TestKnownIssueAFilterOfInlineAssemblyKillsTheService` shows what is left.

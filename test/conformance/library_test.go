@@ -185,7 +185,7 @@ func TestAServiceOutlivesAFilterOfItsCCode(t *testing.T) {
 	t.Parallel()
 	needs.Programs(t)
 	program := portableWithC.path(t)
-	for how, stops := range map[string]bool{"syscall": true, "prctl": true, "harmless": false, "thread": false} {
+	for how, stops := range map[string]bool{"syscall": true, "prctl": true, "library": true, "harmless": false, "harmless-library": false, "thread": false} {
 		t.Run(how, func(t *testing.T) {
 			r := record(t, pace{epoch: endless})
 			r.startCommand("filtered", command(t, program, "filtered", how))

@@ -71,9 +71,8 @@ func (d *driver) checkDescriptors(c *port.Call) {
 	var cause kernel.Text
 	d.clock.read()
 	d.noteUnseen(abi.Unseen(c.Args[2]))
-	if c.Args[0] == port.Foreseen {
-		d.foreseeFilter(filterAt(c.Args[1]))
-		c.Args[0] = 0
+	if c.Args[0] > port.Unjudged {
+		c.Args[0] = d.hearOfFilter(c.Args[0], c.Args[1])
 	}
 	d.heedFilters()
 	switch {

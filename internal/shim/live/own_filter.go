@@ -51,6 +51,28 @@ func (d *driver) syscall(x *exchange) {
 	}
 }
 
+// hearOfFilter acts on port.Foreseen and its kin. It returns port.Unjudged if it cannot, and otherwise 0.
+func (d *driver) hearOfFilter(what, argument uintptr) uintptr {
+	switch what {
+	case port.Foreseen:
+		d.foreseeFilter(filterAt(argument))
+	case port.WantsFile: // by calls that recording makes anyway, unlike memfd_create
+		name := d.log.path(".filter-")
+		fd := name.Open(d.folder, kernel.OReadWrite|kernel.OCreate|kernel.OTruncate)
+		if name.Remove(d.folder); fd < 0 {
+			return port.Unjudged
+		}
+		*kernel.At[int64](argument) = fd
+	case port.ForeseenInFile:
+		size := kernel.ReadAt(int64(argument), d.stage.Payload[:], 0)
+		if kernel.Close(int64(argument)); size <= 0 {
+			return port.Unjudged
+		}
+		d.foreseeFilter(unsafe.Slice(kernel.At[kernel.Instruction](kernel.Addr(&d.stage.Payload)), uintptr(size)/unsafe.Sizeof(kernel.Instruction{})))
+	}
+	return 0
+}
+
 // foreseeFilter is for one that C code is about to install. The driver goes by it from now on, even if the kernel refuses it.
 func (d *driver) foreseeFilter(f kernel.Filter) {
 	if len(f) == 0 {

@@ -23,8 +23,12 @@ const OpIntact abi.Op = 2102
 // Unjudged is the argument of OpIntact before a seccomp filter that the driver cannot judge. The Result is then 0 too.
 const Unjudged = 1 << 16
 
-// Foreseen is the argument of OpIntact before C code installs a filter. The next is the address of its struct sock_fprog.
-const Foreseen = Unjudged + 1
+// These are arguments of OpIntact before C code installs a filter.
+const (
+	Foreseen       = Unjudged + 1 + iota // the next is the address of its struct sock_fprog
+	WantsFile                            // the next is where the driver puts the descriptor of an empty file
+	ForeseenInFile                       // the next is that descriptor; the file has the program, and the driver closes it
+)
 
 // InGoMemory reports whether some addresses are known to be usable. The runtime sets it before it starts the driver.
 var InGoMemory func(addr, size uintptr, write bool) bool

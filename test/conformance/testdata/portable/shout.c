@@ -44,21 +44,31 @@ void openBriefly(void) {
 	fclose(fopen("of-c", "w"));
 }
 
+long installInline(void *program);
+int seccomp_load(void *context);
+
+static int forbiddenCall(char *how) {
+	return strstr(how, "harmless") ? SYS_memfd_create : SYS_poll;
+}
+
 // forbid installs a filter that kills for one call, in the way that is named.
 static void *forbid(void *how) {
 	struct sock_filter code[] = {
 		BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
-		BPF_JUMP(BPF_JMP | BPF_JEQ, strcmp(how, "harmless") ? SYS_poll : SYS_reboot, 0, 1),
+		BPF_JUMP(BPF_JMP | BPF_JEQ, forbiddenCall(how), 0, 1),
 		BPF_STMT(BPF_RET, SECCOMP_RET_KILL_PROCESS),
 		BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW),
 	};
 	struct sock_fprog program = {4, code};
-	long result = SYS_seccomp;
+	long result;
 	prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
 	if (!strcmp(how, "prctl") || !strcmp(how, "thread")) {
 		result = prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program);
 	} else if (!strcmp(how, "inline")) {
-		__asm__ volatile("syscall" : "+a"(result) : "D"(SECCOMP_SET_MODE_FILTER), "S"(SECCOMP_FILTER_FLAG_TSYNC), "d"(&program) : "rcx", "r11", "memory");
+		result = installInline(&program);
+	} else if (strstr(how, "library")) {
+		forbid("harmless"); // to read the next filter, the wrapper may make no call that this one forbids
+		result = seccomp_load(&program);
 	} else {
 		result = syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, &program);
 	}
