@@ -13,7 +13,7 @@ On the production profile at 300 processes, with a health check each second, a s
 | Run the target, and ignore what its own timers call | It suits every protocol. But a story of 26 grows to 63 at once, and is prepared twice. **It is kept for the calls that cannot be read,** as under TLS. |
 | Play the connection's recorded bytes | The check shares its connection with the requests that are held back, so its stream numbers and compressed headers differ. |
 | Answer a call like any recorded one of its method | An outbox's call would get the answer to another, and nothing would show that the change had reached it. |
-| **Chosen:** answer it as its twin was, by frames | The twin is a recorded call of the same process, with the same method and body, within 20 ms. The code that plays a proxy already decodes both versions of HTTP. |
+| **Chosen:** answer it as its twin was, by frames | The twin is a recorded call of the same process, with the same method and body. The code that plays a proxy already decodes both versions of HTTP. |
 
 ## The rules, and what each guards against
 
@@ -21,17 +21,24 @@ On the production profile at 300 processes, with a health check each second, a s
 |---|---|
 | A call that comes of the story, or of a timer that passes its text on | An outbox carries the story. |
 | Another call with no twin, if its work passed through a process of the story | An outbox may carry a count, and no id. A delay moves that call to another tick. |
+| A call whose time, address or headers are not its twin's, unless the placebo makes just that call | The change may have caused a failover. |
 | A call that had its twin's answer, if background work had by then sent that target something else, or less | A poller would hear what an outbox has not yet delivered. |
 
-A process that was taken in only for a timer does not widen the scope by its own timers, unless the third rule applies. So a scope is at most the story's processes and what their own timers reach.
+A process that was taken in only for a timer does not widen the scope by its own timers, unless the last rule applies. So a scope is at most the story's processes and what their own timers reach.
 
-**A twin may have gone to another address.** The first case that was tried shares one counter between its timer and its handlers, to pick a peer. With the other requests held back, the timer picks another. A twin to the same address is preferred.
+**Holding back requests changes the timers' calls too.** The first case that was tried shares one counter between its timer and its handlers, to pick a peer, so the timer picks another. In a starved recording, health checks were 21 to 200 ms from their twins.
+
+| Option for a call with another address, time or header | Outcome |
+|---|---|
+| No twin | Sound, but each such process brings in its peers. |
+| Take a twin from any address, and ignore headers | **This was landed first, and gave a false cure** ([TK1](bugs/TK1-timers-call-gets-another-servers-answer.md)): after a failover, a poll of one server got the other's answer. |
+| **Chosen:** give it the answer of a twin within 1 s, and believe that only if the placebo has the same call with the same twin | The change has then had no part in the difference. The placebo is run anyway. |
 
 **Calls that are under way at the change** end as they did, whoever made them. Before, they hung, and were not even listed.
 
 ## What is still taken on trust
 
-Headers are not compared, since they hold timeouts and trace ids. A story that passes three outboxes with no id in any of them, and is then polled for, gets a recorded answer that may be stale. The verdict is for the story alone in any case, and is never confirmed.
+Deadlines, and the ids of traces and requests, are not compared. A probe of `explain` has no placebo, so only its cause's own verdict checks a varied call. A story that passes three outboxes with no id in any of them, and is then polled for, gets a recorded answer that may be stale. The verdict is for the story alone in any case, and is never confirmed.
 
 ## Figures
 

@@ -6,8 +6,10 @@ import (
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/query/inspect"
 	"reprise.dev/reprise/internal/query/trace"
+	"reprise.dev/reprise/internal/rerun/simkernel"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
+	"reprise.dev/reprise/internal/window/windowtest"
 )
 
 // starters is a tracer that knows only which request started the goroutine of each event.
@@ -60,6 +62,38 @@ func TestOnlyARetryOfAnotherRequestsCallMayGoNowhere(t *testing.T) {
 		work.members[delivery] = c.isStorys
 		if harmless, err := work.isOfAnotherRequest(l.at(p, second)); harmless != c.harmless || err != nil {
 			t.Errorf("%s: that it is harmless is %v (%v)", name, harmless, err)
+		}
+	}
+}
+
+// After a failover, a timer polls another server with the same words.
+func TestACallThatTheChangeHasVariedNeedsItsTarget(t *testing.T) {
+	const wakeUp, send, at, south = 1, 2, 500_000, 7
+	for name, c := range map[string]struct {
+		variation uint32
+		unchanged simkernel.Escape
+		needed    bool
+	}{
+		"just the recorded call":         {},
+		"one that varies with no change": {south, simkernel.Escape{Time: at, Variation: south}, false},
+		"one that the change has sent":   {south, simkernel.Escape{Time: at}, true},
+		"one that the change has moved":  {south, simkernel.Escape{Time: at / 2, Variation: south}, true},
+	} {
+		b := windowtest.New(t)
+		b.Start("shipper", 1).Add(abi.Record{Kind: abi.Clock})
+		in := inspect.New(b.Window())
+		p := in.Processes[0]
+		l := &logReader{timeline: &timeline{in: in, steps: map[format.ProcessID][]*step{}}, process: p, open: map[callKey]*call{}}
+		l.input = l.add(&abi.Record{Seq: wakeUp, Time: at}, timer, nil)
+		l.message(&abi.Record{Kind: abi.Send, Seq: send, Time: at, FD: 4, Data: []byte("GET /status")}, inspect.Send)
+		c.unchanged.Life = p.ID
+		s := &callSorter{
+			story: newWorkSet(&run{timeline: l.timeline}), placebo: func() ([]simkernel.Escape, error) { return []simkernel.Escape{c.unchanged}, nil },
+			involved: map[format.ProcessID]bool{p.ID: true},
+		}
+		escape := simkernel.Escape{EventID: simkernel.EventID{Life: p.ID, Seq: send}, Time: at, Answered: true, Variation: c.variation}
+		if needed, err := s.needsTarget(escape); needed != c.needed || err != nil {
+			t.Errorf("%s: that its target is needed is %v (%v)", name, needed, err)
 		}
 	}
 }

@@ -13,13 +13,16 @@ import (
 //
 //   - one that comes of the story, or of a timer that passes its text on, as an outbox does;
 //   - one of other background work that passes through a process of the story, unless it got its recorded answer;
+//   - one of those whose time, address or headers are not the recorded ones, unless they are the same with no change at all;
 //   - one of those that got its recorded answer from a process which background work had by then sent something else, or less.
 //
 // So a scope has at most the story's processes and what their own timers reach.
 
 // A callSorter sorts the escapes of one run.
 type callSorter struct {
-	story    *workSet
+	story *workSet
+	// placebo returns the escapes of the run with no change. It is nil for a probe, which has none, and whose verdict is not final.
+	placebo  func() ([]simkernel.Escape, error)
 	involved map[format.ProcessID]bool // the story passes through them
 	helping  map[format.ProcessID]bool // they serve work that passes through those
 	// These are when each process that does not run last gave a recorded answer that matters, and first had other input than in the recording.
@@ -74,6 +77,9 @@ func (s *callSorter) needsTarget(escape simkernel.Escape) (bool, error) {
 		return false, err
 	}
 	near, err := s.isNear(sent)
+	if err == nil && escape.Answered && escape.Variation != 0 && s.placebo != nil {
+		escape.Answered, err = s.isInPlacebo(escape)
+	}
 	for _, to := range escape.To {
 		if !escape.Answered {
 			s.stray(to, sent.time)
@@ -82,6 +88,14 @@ func (s *callSorter) needsTarget(escape simkernel.Escape) (bool, error) {
 		}
 	}
 	return near && !escape.Answered, err
+}
+
+// isInPlacebo reports whether it is the holding back of requests, and not the change, that has made a call differ from its twin.
+func (s *callSorter) isInPlacebo(escape simkernel.Escape) (bool, error) {
+	unchanged, err := s.placebo()
+	return slices.ContainsFunc(unchanged, func(other simkernel.Escape) bool {
+		return other.Life == escape.Life && other.Variation == escape.Variation && max(other.Time-escape.Time, escape.Time-other.Time) <= simkernel.CallTolerance
+	}), err
 }
 
 func (s *callSorter) stray(to format.ProcessID, at int64) {

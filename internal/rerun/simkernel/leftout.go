@@ -3,9 +3,12 @@ package simkernel
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"sort"
+	"strings"
 
 	"golang.org/x/net/http2"
 
@@ -18,18 +21,61 @@ import (
 // A story's processes go on making calls of their own, such as health checks, to processes that a scoped rerun leaves out. To run
 // all those would take in the fleet, and a check that hung would change the story's route. So this file answers for them.
 // Invariant: a call is answered only as its twin was. That is a recorded call of the same process, with the same method and body,
-// at the same time, and each is the twin of one call at most. Any other call gets no answer, and is listed as such.
+// and each is the twin of one call at most. Any other call gets no answer, and is listed as such.
+//
+// Holding back requests may by itself give a call another time, other headers, or another of several servers. So such a call has
+// a twin too, and is listed with its Variation. Its answer is good only if a run with no change has just that call.
 
-// CallTolerance is how far a call may be from its twin, in µs, not counting the stalls of its process.
-const CallTolerance = 20_000
+// These are how far a call may be from its twin, in µs: with no Variation, not counting the stalls of its process; and with one.
+const CallTolerance, furthestTwin = 20_000, 1_000_000
+
+// A wording is a request.
+type wording struct {
+	said    []byte   // its method and its body, or nil if those are not known
+	headers []string // but for those that differ in every run
+}
+
+// variesAnyway matches the names of the headers that hold a deadline, a tag, or the id of a trace or of a request.
+var variesAnyway = regexp.MustCompile(`(?i)^(grpc-timeout|reprise-tag|b3|x-b3-.*|x-datadog-.*-id)$|trace|request-?id`)
+
+func (w *wording) addHeader(name, value string) {
+	if !variesAnyway.MatchString(name) {
+		w.headers = append(w.headers, name+": "+value)
+	}
+}
+
+// addFrame takes one of HTTP/2.
+func (w *wording) addFrame(f *httpwire.Frame) {
+	if f.Type == http2.FrameHeaders {
+		w.said = append(w.said, f.Field(":path")+"\n"...)
+	}
+	w.said = append(w.said, f.Data...)
+	for _, field := range f.Fields {
+		w.addHeader(field.Name, field.Value)
+	}
+}
+
+func wordingOf(m *httpwire.Message) (w wording) {
+	w.said = slices.Concat([]byte(m.Method+" "+m.Target+"\n"), m.Body)
+	for name, values := range m.Header {
+		w.addHeader(name, strings.Join(values, ","))
+	}
+	return w
+}
+
+// head is the same for two requests with the same headers, whatever the clock says in them.
+func (w *wording) head(clock int64) string {
+	return stores.Unknown.Shape([]byte(strings.Join(slices.Sorted(slices.Values(w.headers)), "\n")), clock)
+}
 
 // A pastCall is a recorded call to another recorded process, in plain HTTP/1 or HTTP/2.
 type pastCall struct {
-	to      *baseline.Opening
-	request []byte // its method and its body, or nil if those are not known
-	sentAt  int64  // when that ended
-	taken   bool
-	hungUp  bool // the server closed the connection before its reply had ended
+	to *baseline.Opening
+	wording
+	shape  string // of what it said, once that has been needed
+	sentAt int64  // when that ended
+	taken  bool
+	hungUp bool // the server closed the connection before its reply had ended
 
 	// One of these is the reply.
 	chunks []baseline.Chunk
@@ -38,10 +84,10 @@ type pastCall struct {
 
 // leftOut is a talk's part in this file.
 type leftOut struct {
-	recorded *baseline.Opening // nil if the rerun made the connection
-	framed   *channel          // if it is HTTP/2
-	begun    map[uint32][]byte // of each stream's request
-	answered map[uint32]bool   // by the call's number on the connection
+	recorded *baseline.Opening   // nil if the rerun made the connection
+	framed   *channel            // if it is HTTP/2
+	begun    map[uint32]*wording // each stream's request
+	answered map[uint32]uint32   // the Variation of each call that has a twin, by its number on the connection
 }
 
 // pastCalls returns the process's, in order of time.
@@ -75,10 +121,6 @@ func requestsIn(written []baseline.Chunk) (all [][]baseline.Chunk) {
 	return all
 }
 
-func wordsOf(m *httpwire.Message) []byte {
-	return slices.Concat([]byte(m.Method+" "+m.Target+"\n"), m.Body)
-}
-
 func callsInText(o *baseline.Opening) (calls []*pastCall) {
 	requests, read := requestsIn(o.Transcript.Written), o.Transcript.Read
 	after := func(write baseline.Chunk) int {
@@ -90,7 +132,7 @@ func callsInText(o *baseline.Opening) (calls []*pastCall) {
 			c.chunks = read[after(writes[0]):after(requests[i+1][0])]
 		}
 		if m, whole := httpwire.ParseRequest(joinChunks(writes)); whole {
-			c.request = wordsOf(m)
+			c.wording = wordingOf(m)
 			c.hungUp = i+1 == len(requests) && o.EndedAt != 0 && !httpwire.IsWholeReply(joinChunks(c.chunks), m.Method)
 		}
 		calls = append(calls, c)
@@ -120,7 +162,7 @@ func (t *talk) callsInFrames() (calls []*pastCall) {
 		call := &pastCall{to: o, sentAt: sent[last].time, frames: heard, hungUp: o.EndedAt != 0 && !slices.ContainsFunc(heard, endsStream)}
 		isUnclear := func(f timedFrame) bool { return f.Unknown > 0 || f.seq < sent[last].seq }
 		for i := 0; i <= last && !slices.ContainsFunc(heard, isUnclear); i++ {
-			call.request = appendWords(call.request, &sent[i].Frame)
+			call.addFrame(&sent[i].Frame)
 		}
 		t.framed, calls = c, append(calls, call)
 	}
@@ -128,14 +170,6 @@ func (t *talk) callsInFrames() (calls []*pastCall) {
 }
 
 func endsStream(f timedFrame) bool { return f.Ends || f.Type == http2.FrameRSTStream }
-
-// appendWords adds to a request what a frame has of its method and its body.
-func appendWords(request []byte, f *httpwire.Frame) []byte {
-	if f.Type == http2.FrameHeaders {
-		return append(request, f.Field(":path")+"\n"...)
-	}
-	return append(request, f.Data...)
-}
 
 // resumeCalls lets the calls that are under way as the process leaves its log end as they did.
 func (t *talk) resumeCalls(now int64) {
@@ -159,8 +193,8 @@ func (t *talk) resumeCalls(now int64) {
 				t.playFrames(rest, id, 0, now)
 				continue
 			}
-			for i := 0; i < len(sent) && sent[0].Type == http2.FrameHeaders; i++ {
-				t.begun[id] = appendWords(t.begun[id], &sent[i].Frame)
+			for i := range sent {
+				t.noteFrame(&sent[i].Frame)
 			}
 		}
 	})
@@ -186,7 +220,7 @@ func (t *talk) resumeText(calls []*pastCall, now int64) {
 
 // sayToLeftOut takes a write to a process that does not run.
 func (t *talk) sayToLeftOut(b []byte, write *abi.Record) {
-	p, now, clock := t.socket.owner, write.Time, write.Mono+write.Wall
+	now, clock := write.Time, write.Mono+write.Wall
 	if !t.socket.dialled {
 		return
 	}
@@ -206,27 +240,37 @@ func (t *talk) sayToLeftOut(b []byte, write *abi.Record) {
 	if !whole {
 		return
 	}
-	if twin := t.takeTwin(wordsOf(m), now, clock); twin != nil && !p.world.holdsStory(t.unsent) {
+	var call uint32
+	if n := len(t.escapes); n > 0 {
+		call = t.escapes[n-1].call
+	}
+	if twin := t.takeTwin(new(wordingOf(m)), call, now, clock); twin != nil {
 		t.playText(twin, now-twin.sentAt, now)
-		if n := len(t.escapes); n > 0 {
-			t.answered[t.escapes[n-1].call] = true
-		}
 	}
 	t.unsent = nil
 }
 
+// noteFrame adds a frame to its stream's request, and returns that. It returns nil if the frame is no part of one.
+func (t *talk) noteFrame(f *httpwire.Frame) *wording {
+	if f.Type == http2.FrameHeaders && t.begun[f.Stream] == nil {
+		t.begun[f.Stream] = new(wording)
+	}
+	request := t.begun[f.Stream]
+	if request == nil || f.Type != http2.FrameHeaders && f.Type != http2.FrameData {
+		return nil
+	}
+	request.addFrame(f)
+	return request
+}
+
 // hearFrame runs between waves.
 func (t *talk) hearFrame(f *httpwire.Frame, now, clock int64) {
-	if _, isBegun := t.begun[f.Stream]; f.Type != http2.FrameHeaders && (f.Type != http2.FrameData || !isBegun) {
-		return
-	}
-	request := appendWords(t.begun[f.Stream], f)
-	if t.begun[f.Stream] = request; !f.Ends {
+	request := t.noteFrame(f)
+	if request == nil || !f.Ends {
 		return
 	}
 	delete(t.begun, f.Stream)
-	if twin := t.takeTwin(request, now, clock); twin != nil && !t.socket.owner.world.holdsStory(request) {
-		t.answered[f.Stream] = true
+	if twin := t.takeTwin(request, f.Stream, now, clock); twin != nil {
 		t.playFrames(twin.frames, f.Stream, now-twin.sentAt, now)
 		if twin.hungUp {
 			t.playAt(&frame{end: true}, max(twin.to.EndedAt+now-twin.sentAt, now))
@@ -234,29 +278,41 @@ func (t *talk) hearFrame(f *httpwire.Frame, now, clock int64) {
 	}
 }
 
-// takeTwin returns that of a request, or nil. It prefers one to the same address. A caller that shares its turns among replicas with
-// the requests which are held back picks others than it did.
-func (t *talk) takeTwin(request []byte, now, clock int64) (twin *pastCall) {
+// takeTwin returns that of a call, or nil, and notes that the call is answered. It prefers one to the same address, and then the nearest.
+func (t *talk) takeTwin(request *wording, call uint32, now, clock int64) (twin *pastCall) {
 	const elsewhere = 1 << 50
-	p, calls := t.socket.owner, t.socket.owner.pastCalls()
-	shape, best := stores.Unknown.Shape(request, clock), int64(never)
-	for _, c := range calls[sort.Search(len(calls), func(i int) bool { return calls[i].sentAt >= now-longWait }):] {
-		if c.sentAt > now+longWait {
+	p, calls, address := t.socket.owner, t.socket.owner.pastCalls(), t.socket.reaches()
+	shape, head, best := stores.Unknown.Shape(request.said, clock), request.head(clock), int64(never)
+	if p.world.holdsStory(request.said) || p.world.holdsStory([]byte(head)) {
+		return nil
+	}
+	for _, c := range calls[sort.Search(len(calls), func(i int) bool { return calls[i].sentAt >= now-furthestTwin }):] {
+		if c.sentAt > now+furthestTwin {
 			break
 		}
-		rank := stores.Move(c.sentAt, now, p.Tempo.Stalled(min(c.sentAt, now), max(c.sentAt, now)))
-		if c.taken || c.request == nil || rank > CallTolerance || c.to.HTTP1 != (t.framed == nil) || stores.Unknown.Shape(c.request, clock) != shape {
+		if c.taken || c.said == nil || c.to.HTTP1 != (t.framed == nil) {
 			continue
 		}
-		if baseline.Address(c.to.Remote) != t.socket.reaches() {
+		if c.shape == "" {
+			c.shape = stores.Unknown.Shape(c.said, clock)
+		}
+		if c.shape != shape {
+			continue
+		}
+		rank := stores.Move(c.sentAt, now, p.Tempo.Stalled(min(c.sentAt, now), max(c.sentAt, now)))
+		if baseline.Address(c.to.Remote) != address {
 			rank += elsewhere
 		}
 		if rank < best {
 			twin, best = c, rank
 		}
 	}
-	if twin != nil {
-		twin.taken = true
+	if twin == nil {
+		return nil
+	}
+	twin.taken, t.answered[call] = true, 0
+	if best > CallTolerance || twin.head(clock) != head {
+		t.answered[call] = abi.Checksum(fmt.Appendln(nil, address, head, shape, twin.sentAt)) | 1
 	}
 	return twin
 }

@@ -3,6 +3,7 @@ package simkernel
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"testing"
 
 	"golang.org/x/net/http2"
@@ -14,9 +15,10 @@ import (
 	"reprise.dev/reprise/internal/shim/abi"
 )
 
-// framesOf returns a message of HTTP/2.
+// framesOf returns a message of HTTP/2. What follows a space in the body goes in a header.
 func framesOf(stream uint32, name, value, body string) []byte {
-	head := httpwire.Frame{Type: http2.FrameHeaders, Fields: []hpack.HeaderField{{Name: name, Value: value}}}
+	body, depot, _ := strings.Cut(body, " ")
+	head := httpwire.Frame{Type: http2.FrameHeaders, Fields: []hpack.HeaderField{{Name: name, Value: value}, {Name: "depot", Value: depot}}}
 	data := httpwire.Frame{Type: http2.FrameData, Data: []byte(body), Ends: true}
 	return slices.Concat(head.Bytes(stream), data.Bytes(stream))
 }
@@ -31,19 +33,23 @@ func TestACallToALeftOutProcessIsAnsweredOnlyAsItsTwinWas(t *testing.T) {
 		recorded string
 		calls    []call
 		answers  int
+		varies   bool
 	}{
-		"the same call":          {"ping", []call{{"ping", sentAt + ms}}, 1},
-		"the same call twice":    {"ping", []call{{"ping", sentAt}, {"ping", sentAt + ms}}, 1},
-		"one with another body":  {"ping", []call{{"pong", sentAt}}, 0},
-		"one at another time":    {"ping", []call{{"ping", sentAt + 2*CallTolerance}}, 0},
-		"one that has the story": {story, []call{{story, sentAt}}, 0},
+		"the same call":           {"ping", []call{{"ping", sentAt + ms}}, 1, false},
+		"the same call twice":     {"ping", []call{{"ping", sentAt}, {"ping", sentAt + ms}}, 1, false},
+		"one with another body":   {"ping", []call{{"pong", sentAt}}, 0, false},
+		"one a little later":      {"ping", []call{{"ping", sentAt + 2*CallTolerance}}, 1, true},
+		"one much later":          {"ping", []call{{"ping", sentAt + 2*furthestTwin}}, 0, false},
+		"one with another header": {"ping", []call{{"ping south", sentAt}}, 1, true},
+		"one that has the story":  {story, []call{{story, sentAt}}, 0, false},
 	} {
 		for _, http1 := range []bool{false, true} {
 			request, reply := func(n uint32, body string) []byte { return framesOf(n, ":path", "/Check", body) }, framesOf(9, ":status", "200", "well")
 			if http1 {
 				reply = []byte("HTTP/1.1 200 OK\r\nContent-Length: 4\r\n\r\nwell")
 				request = func(_ uint32, body string) []byte {
-					return (&httpwire.Message{Method: "POST", Target: "/check", Version: "HTTP/1.1", Header: map[string][]string{}, Body: []byte(body)}).Bytes()
+					body, depot, _ := strings.Cut(body, " ")
+					return (&httpwire.Message{Method: "POST", Target: "/check", Version: "HTTP/1.1", Header: map[string][]string{"Depot": {depot}}, Body: []byte(body)}).Bytes()
 				}
 			}
 			o := opening(4, abi.Stream)
@@ -52,7 +58,7 @@ func TestACallToALeftOutProcessIsAnsweredOnlyAsItsTwinWas(t *testing.T) {
 				Written: []baseline.Chunk{{Seq: 100, Time: sentAt, Bytes: request(9, c.recorded)}}, Read: []baseline.Chunk{{Seq: 101, Time: sentAt + 3*ms, Bytes: reply}},
 			}
 			if !http1 {
-				o.Transcript.Fields = []string{":path", "/Check"}
+				o.Transcript.Fields = []string{":path", "/Check", "depot", ""}
 			}
 			w, ps := changed(lifeOf("client", "a", o))
 			w.Scope, w.Story = Scope{}, story
@@ -72,7 +78,7 @@ func TestACallToALeftOutProcessIsAnsweredOnlyAsItsTwinWas(t *testing.T) {
 			}
 			escapes := w.omissions().Escapes
 			answered := slices.DeleteFunc(slices.Clone(escapes), func(e Escape) bool { return !e.Answered })
-			if got := bytes.Count(heard, []byte("well")); got != c.answers || len(answered) != c.answers || len(escapes) != len(c.calls) {
+			if got := bytes.Count(heard, []byte("well")); got != c.answers || len(answered) != c.answers || len(escapes) != len(c.calls) || (escapes[0].Variation != 0) != c.varies {
 				t.Errorf("%s, with HTTP/1 %v: it has %d answers, and the escapes %+v", name, http1, got, escapes)
 			}
 		}

@@ -44,9 +44,12 @@ type Omissions struct {
 // An Escape is a message to a process that does not run. Its Seq is 0 if it is not known what the process would have sent.
 type Escape struct {
 	EventID
-	To []format.ProcessID // those that it may have reached; nil if that is not known
-	// Answered says that the recording has just that call, and that it got the recorded answer.
-	Answered bool
+	To   []format.ProcessID // those that it may have reached; nil if that is not known
+	Time int64
+	// Answered says that it got the answer of a recorded call. Variation is 0 if it is just that call, and otherwise stands for
+	// its address, its headers and its twin; see leftout.go.
+	Answered  bool
+	Variation uint32
 }
 
 // scoping is a process's part in this file.
@@ -74,6 +77,7 @@ type cutEnd struct {
 // An escape is the event of an Escape, and the number of its call on the connection.
 type escape struct {
 	seq  uint64
+	time int64
 	call uint32
 }
 
@@ -81,7 +85,7 @@ func (p *process) eventID(seq uint64) EventID { return EventID{p.Process.ID, seq
 
 // cutOff makes s a connection with processes that do not run.
 func (s *socket) cutOff(end cutEnd) {
-	end.cut, end.begun, end.answered = true, map[uint32][]byte{}, map[uint32]bool{}
+	end.cut, end.begun, end.answered = true, map[uint32]*wording{}, map[uint32]uint32{}
 	s.talk = &talk{socket: s, script: &baseline.Opening{}, cutEnd: end}
 	s.owner.cutTalks = append(s.owner.cutTalks, s.talk)
 }
@@ -119,10 +123,10 @@ func (p *process) noteScoped(q *Question, r *abi.Record) {
 		if !t.hasCalls {
 			t.hasCalls, t.escapes = true, nil // they were its handshake
 		}
-		t.escapes = append(t.escapes, escape{r.Seq, streamOf(baseline.PlaceOf(r, nil))})
+		t.escapes = append(t.escapes, escape{r.Seq, r.Time, streamOf(baseline.PlaceOf(r, nil))})
 	case r.Kind != abi.Write:
 	case t.cut && r.Flags&abi.Carrier == 0 && !t.hasCalls && t.framed == nil:
-		t.escapes = append(t.escapes, escape{seq: r.Seq})
+		t.escapes = append(t.escapes, escape{seq: r.Seq, time: r.Time})
 	case t.with != nil && t.with.proxy == nil:
 		if t.statements == nil {
 			t.statements = map[uint64]*stores.Call{}
@@ -277,7 +281,8 @@ func (w *World) omissions() *Omissions {
 				t.escapes = []escape{{}}
 			}
 			for _, e := range t.escapes {
-				o.Escapes = append(o.Escapes, Escape{p.eventID(e.seq), t.leadsTo, t.answered[e.call]})
+				variation, answered := t.answered[e.call]
+				o.Escapes = append(o.Escapes, Escape{p.eventID(e.seq), t.leadsTo, e.time, answered && e.seq != 0, variation})
 			}
 		}
 	}
