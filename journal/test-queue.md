@@ -167,6 +167,8 @@ The first two runs shared the machine with other work, at a load of 250 to 370.
 | 2 | `TestAHostIsNotRemovedOnceItsAgentIsReadyAgain` | The machine, by its log: etcd took 18 s to be founded, and then timed out on every recorder for half a minute. The test is unchanged. |
 | 4 | The demonstration | [The product](bugs/N-another-race-spoils-a-cure.md). Run 3 had passed. |
 | 4 | `TestThePageLeadsFromAShipmentToItsCause` | [The product](bugs/N-client-waits-for-a-second-record.md), when a reply's length fell just over a limit. |
+| 6, at a load of up to 640 | Five tests of the agent, those of the archive under the race detector, and `TestHarshStorm` | The machine, by their logs. All failed in the same three minutes, in which etcd elected no leader: their recorders yield to other work. The tests are unchanged. |
+| 6 | `TestSoak`, `TestTwoCallersWhoseHandlersComputeGetTwoCores` | The machine, by inference. At the lowest priority, a recording of one second had no second checkpoint, and a program did not end in two minutes. |
 
 ## A starved service's memory
 

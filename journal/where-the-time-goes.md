@@ -282,6 +282,35 @@ Under load the workers had a low priority on those same machines. They missed th
 4. **`check`** still pairs minutes of the whole fleet on one worker.
 5. The profile needs a forwarder that uses several cores, and a third more machines for its hosts.
 
+# Before the fourth run
+
+## What was mended in the profile
+
+| What spoiled the third run | Now |
+|---|---|
+| One goroutine forwarded each machine's packets. | Eight lanes do, each with its own queue of the tunnel and its own socket. The kernel deals connections to them, so each stays in order. It has not been tried between real machines. |
+| Workers shared the hosts' cores. | `-worker-computers` gives them machines of their own. |
+| No service called from a timer, as real ones do. | Each asks one callee a second for its health. |
+| A story through the lost host was a matter of luck: five processes log a double booking, on 480 hosts. | `-lose-host-of booking` chooses the victim, and `-lost-host` the story. |
+
+## A rehearsal on one machine
+
+The team had five members on loopback addresses, so it ran the code of the real run: one for the database, one for 18 recorders, two for 60 hosts with 300 processes, and one for three workers. `-traffic 0.25 -compute 0.05` gave 5,200 messages a second, for four minutes under faults, with two hosts lost.
+Other work held the load at 300 to 780, and 82% of the requests went unanswered. So the times below say nothing of speed. It was at 1bafc112.
+
+| Step | Outcome |
+|---|---|
+| `open`, 25 s after the end | 8.7 s |
+| `replay`, of 33 million events | 83 s. **Its output equalled the live logs,** and all the time of hosts that were not lost was exact. |
+| `check` | 57 s |
+| A history through the lost host | 34 s, and right. Twenty of those were spent making that host's reads again. |
+| `state`, `trace` | 3.8 s and 2.8 s, and right |
+| Its rerun | **Stopped after four minutes.** The new timers widened its 26 processes to 63, 109 and 163, and all four stores were restored each time. |
+
+So the timers alone would have stopped every rerun of the real run, and the old profile could not have shown it.
+
+A second rehearsal was given up. At a load of 740 the stock fleet still answered every request, and the recorded one 7% of them. That is [the known overload](bugs/N-recording-overloads-a-busy-fleet.md), made worse by the services' retries.
+
 # A month, and ten times the fleet
 
 These are on paper, from the third run at constant peak. The prices are assumed: $0.0425 for a core-hour, $0.08 for a GB-month of disk, $0.0225 of object storage, and $0.02 for a GB between zones.
