@@ -22,6 +22,7 @@ import (
 	"reprise.dev/reprise/internal/store/publisher"
 	"reprise.dev/reprise/internal/store/recorder"
 	"reprise.dev/reprise/internal/threads"
+	"reprise.dev/reprise/internal/threshold"
 )
 
 // reloadGap is about as long as a recorder takes to start again, so that a cluster keeps its quorum.
@@ -91,7 +92,7 @@ its disk was rolled back, and has no say in the roster until it has heard from b
 					copying.Go(func() { catalog.Copy(ctx, cluster, place, o.Config.Recording, log) })
 					uploads := &catalog.UploadRequester{Fleet: fleet, Cluster: cluster, Settings: o.Config.Recording, Place: place, Log: log}
 					copying.Go(func() { uploads.Run(ctx) })
-					sealer := &catalog.Sealer{Fleet: fleet, Settings: o.Config.Recording, Name: o.Name, Hosts: catalog.LargeFleet, Budget: budget, Log: log}
+					sealer := &catalog.Sealer{Fleet: fleet, Settings: o.Config.Recording, Name: o.Name, Hosts: threshold.Of.LargeFleet, Budget: budget, Log: log}
 					copying.Go(func() { sealer.Run(ctx) })
 					planner := &catalog.Planner{Fleet: fleet, Settings: o.Config.Recording, Name: o.Name, Budget: budget, Log: log}
 					copying.Go(func() { planner.Run(ctx) })

@@ -8,6 +8,8 @@ import "time"
 
 // Sizes are the thresholds.
 type Sizes struct {
+	// LargeFleet is the number of hosts from which one recorder seals the present all the time, and commands leave recent time to the recorders.
+	LargeFleet int
 	// ShortestPlanned is the shortest epoch whose plans are stored. With a shorter one, planning all the time would cost the
 	// recorders more than it saves.
 	ShortestPlanned time.Duration

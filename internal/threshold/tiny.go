@@ -6,6 +6,7 @@ import "time"
 
 // Of makes a test's fleet of twelve processes on three hosts as large, for each size, as one of 2,400 is in the usual build.
 var Of = Sizes{
+	LargeFleet:       1,
 	ShortestPlanned:  time.Second,
 	FewSummaries:     5,
 	SummariesPerPage: 30,

@@ -6,6 +6,7 @@ import "time"
 
 // Of is this build's sizes. Nothing changes them.
 var Of = Sizes{
+	LargeFleet:       50,
 	ShortestPlanned:  10 * time.Second,
 	FewSummaries:     5000,
 	SummariesPerPage: 30_000,

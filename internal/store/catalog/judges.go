@@ -7,6 +7,7 @@ import (
 
 	"reprise.dev/reprise/internal/seal"
 	"reprise.dev/reprise/internal/store/client"
+	"reprise.dev/reprise/internal/threshold"
 )
 
 // The main groups keep the rosters and publish the manifests, so every host waits when they do. Where there are other groups, only
@@ -107,5 +108,5 @@ func (v *view) isLarge() bool {
 	for _, m := range v.manifests {
 		hosts += len(seal.Sight(v.manifests, m.Cluster).Hosts())
 	}
-	return hosts >= LargeFleet
+	return hosts >= threshold.Of.LargeFleet
 }

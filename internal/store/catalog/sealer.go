@@ -22,8 +22,6 @@ import (
 // It repeats its digest during a long turn: a recorder that took over from one that is merely slow would be as slow.
 
 const (
-	// LargeFleet is the number of hosts from which that is done.
-	LargeFleet = 50
 	// digestLife is the least life of a digest, and takeOverAfter is how long each other recorder
 	// waits for a new one, times its place among the judges.
 	digestLife, takeOverAfter = 4 * time.Second, 15 * time.Second

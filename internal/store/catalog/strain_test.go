@@ -78,14 +78,14 @@ func newStrained(t *testing.T, seals bool) *strained {
 		o.Judge, o.CheckUploads = budget.Judge, (&UploadChecker{Budget: budget, Log: o.Log}).Check
 		o.Serve = func(ctx context.Context, fleet *client.Fleet, cluster *client.Cluster, place int) {
 			if serve(ctx, fleet, cluster, place); seals {
-				(&Sealer{Fleet: fleet, Settings: o.Config.Recording, Name: o.Name, Hosts: LargeFleet, Budget: budget, Log: o.Log}).Run(ctx)
+				(&Sealer{Fleet: fleet, Settings: o.Config.Recording, Name: o.Name, Hosts: threshold.Of.LargeFleet, Budget: budget, Log: o.Log}).Run(ctx)
 			}
 		}
 	}
 	s.StartAll()
 	us := s.Dial(config.RoleRecorder).Cluster("us")
 	s.began, s.manifest = time.Now().UnixMicro()-5*minute, seal.Manifest{Cluster: "us", Stored: map[string]int64{}}
-	for i := range LargeFleet {
+	for i := range threshold.Of.LargeFleet {
 		host, end := fmt.Sprint("h", i), s.began+5*minute
 		if i == 0 {
 			end -= minute
@@ -232,7 +232,7 @@ func TestUploadsAreCheckedOnceAndNotWhileAnAgentIsMerelyLate(t *testing.T) {
 func TestARecorderMakesOneLargeJudgementAtATimeAndGivesUpOneThatIsTooLarge(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		large := &view{manifests: []seal.Manifest{{Cluster: "us"}}}
-		for i := range LargeFleet {
+		for i := range threshold.Of.LargeFleet {
 			large.manifests[0].Roster = large.manifests[0].Roster.Join(fmt.Sprint("h", i), 1)
 		}
 		var heap atomic.Int64
