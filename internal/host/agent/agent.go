@@ -282,7 +282,7 @@ func (a *agent) record(ctx context.Context, joined int64) error {
 			Host: a.Host, Cluster: a.Cluster, Incarnation: a.incarnation,
 			Every: a.Config.CutEvery, Last: a.sink.last(), Joined: joined, Heard: a.clock.Heard, Retain: a.spool.Retain,
 			Clocks: a.clock.Report, Monotonic: a.clock.Monotonic, Untagged: untagged, Addresses: a.allAddresses, Translator: translator, Cache: frames,
-			Inventory: a.countedInventory(), FlushNow: a.flushNow,
+			Inventory: a.countedInventory(dir), FlushNow: a.flushNow,
 		})
 		if err != nil {
 			return err

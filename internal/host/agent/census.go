@@ -3,12 +3,16 @@ package agent
 import (
 	"encoding/json"
 
+	"reprise.dev/reprise/internal/host/hostdir"
 	"reprise.dev/reprise/internal/host/inventory"
 	"reprise.dev/reprise/internal/store/board"
 )
 
 // countedInventory returns the host's inventory, held back by its cluster's census if it has one.
-func (a *agent) countedInventory() inventory.Source {
+func (a *agent) countedInventory(dir *hostdir.Dir) inventory.Source {
+	if local, ok := a.Inventory.(inventory.Local); ok {
+		return inventory.WithStrangers(local, inventory.ListeningSockets, dir.ListenerAt)
+	}
 	if !a.AwaitsCensus {
 		return a.Inventory
 	}

@@ -3,9 +3,11 @@ package hostdir
 import (
 	"encoding/binary"
 	"fmt"
+	"net/netip"
 	"os"
 	"time"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/shim/tag"
 )
@@ -24,6 +26,24 @@ func (d *Dir) Listeners(wanted func(name string) bool) (map[string]abi.Listener,
 		}
 	}
 	return listeners, err
+}
+
+// ListenerAt returns a recorded process of this machine that listens at a TCP address, or 0.
+func (d *Dir) ListenerAt(address netip.AddrPort) format.ProcessID {
+	name := fmt.Sprintf("tcp-%x-%d", address.Addr().As16(), address.Port())
+	if address.Addr().IsUnspecified() {
+		name = fmt.Sprint("tcp-any-", address.Port())
+	}
+	for sharer := range abi.MaxCompanions + 1 {
+		suffix := ""
+		if sharer > 0 {
+			suffix = fmt.Sprint(abi.SharerMark, sharer)
+		}
+		if l, ok := d.listener(name + suffix); ok && l.Remote == 0 {
+			return format.ProcessID(l.Process)
+		}
+	}
+	return 0
 }
 
 // listListeners reads the folder only if its names may have changed. It has one for every listener

@@ -98,6 +98,9 @@ func EndLives(path string) error {
 // Name returns Up.
 func (f *File) Name() string { return Up }
 
+// IsLocal makes f a Local.
+func (f *File) IsLocal() {}
+
 // List is as in a Source.
 func (f *File) List(since time.Time) Listing {
 	listing, at := Listing{Through: time.Now()}, FromMonotonic()

@@ -23,12 +23,20 @@ type Source interface {
 	List(since time.Time) Listing
 }
 
+// A Local is a Source whose lives are in their agent's network namespace, as a rule.
+type Local interface {
+	Source
+	IsLocal()
+}
+
 // A Listing has every life of the time after From and through Through. The zero value says that the platform is silent.
 type Listing struct {
 	From, Through time.Time
 	Lives         []Life
 	// Unwatched has the times in which a life may have come and gone, and left no trace in the platform.
 	Unwatched []Period
+	// Strangers are the unrecorded servers that have come and gone lately, if anyone looks for them.
+	Strangers []Stranger
 	// Expected says that the platform means to start another life. The host then does not leave the roster with its agent.
 	Expected bool
 }

@@ -15,6 +15,8 @@ const (
 	startAllowance = 30_000_000
 	// exitAllowance applies after the last.
 	exitAllowance = 10_000_000
+	// listenAllowance is how long a process may take to listen, for it to be found the heir of a Stranger.
+	listenAllowance = 5_000_000
 	// stillbirth is how soon a life must be killed to need no process at all. Making a ring takes milliseconds.
 	stillbirth = 2_000_000
 	// startUp is how long it may take to load a program and make its ring. Any longer time that is allowed is named.
@@ -29,6 +31,7 @@ const never = math.MaxInt64 / 2
 const (
 	causeNoProcess = "its inventory lists it, and it runs no program that records; build it with `reprise build`, or see what it printed as it started"
 	causeOutlived  = "its inventory lists it as running, and its recorded process had ended or had yet to begin"
+	causeDisplaced = "its inventory lists it as running, and a program that does not record listened at its address before its recorded process did"
 	causeForgotten = "its host's inventory no longer knows what ran then"
 )
 
@@ -96,6 +99,7 @@ func (l Ledger) State(listing Listing, clock Clock, limit int64) Account {
 	lives, unlisted := l.match(listing.Lives, listed, clock)
 	through := min(limit, listed)
 	var a Account
+	strangers := func(from int64, p Process) (served, mayHave bool) { return listing.servedBefore(clock, from, p) }
 	if from := clock.Instant(listing.From); from > l.Through {
 		a.Missing = append(a.Missing, format.MissingLife{From: l.Through + 1, To: from, Cause: causeForgotten})
 	}
@@ -111,7 +115,7 @@ func (l Ledger) State(listing Listing, clock Clock, limit int64) Account {
 		case life.Doubtful:
 			life.addDoubt(&a.Statement, l.Processes)
 		default:
-			through = min(through, life.addUnmatched(&a.Statement, l.Began, listed)-1)
+			through = min(through, life.addUnmatched(&a.Statement, l.Began, listed, strangers)-1)
 		}
 	}
 	a.Since, a.Through = l.Through, max(l.Through, through)
@@ -196,7 +200,7 @@ func (life *matched) distance(p Process) int64 {
 
 // addUnmatched adds to a statement the times in which the life ran with no recorded process. It returns the first instant
 // of which it cannot be said yet whether that is allowed, or never. Nothing is known of the time before began or after listed.
-func (life *matched) addUnmatched(s *format.Statement, began, listed int64) (undecided int64) {
+func (life *matched) addUnmatched(s *format.Statement, began, listed int64, strangers func(int64, Process) (bool, bool)) (undecided int64) {
 	add := func(from, to int64, allowed bool, cause string) {
 		if allowed {
 			life.allow(s, from, to)
@@ -210,7 +214,14 @@ func (life *matched) addUnmatched(s *format.Statement, began, listed int64) (und
 	}
 	covered := max(life.start, began)
 	for i, p := range life.processes {
-		add(covered, p.Born, p.Born-covered <= startAllowance || i == 0 && life.Starting, causeOutlived)
+		switch served, mayHave := strangers(covered, p); {
+		case served:
+			add(covered, p.Born, false, causeDisplaced)
+		case mayHave && p.Gone == 0 && listed < p.Born+listenAllowance:
+			return covered
+		default:
+			add(covered, p.Born, p.Born-covered <= startAllowance || i == 0 && life.Starting, causeOutlived)
+		}
 		covered = max(covered, cmp.Or(p.Gone, never))
 	}
 	switch recorded := len(life.processes) > 0; {
@@ -227,6 +238,17 @@ func (life *matched) addUnmatched(s *format.Statement, began, listed int64) (und
 		add(covered, life.end, life.Killed && life.end-life.start <= stillbirth, causeNoProcess)
 	}
 	return never
+}
+
+// servedBefore reports whether a stranger came and went between an instant and a process's birth, at an address that the process
+// has taken; and whether one did at an address that it may yet take.
+func (l Listing) servedBefore(clock Clock, from int64, p Process) (served, mayHave bool) {
+	for _, s := range l.Strangers {
+		if clock.Instant(s.From) > from && clock.Instant(s.To) <= p.Born {
+			served, mayHave = served || s.Heir == p.ID, mayHave || s.Heir == 0
+		}
+	}
+	return served, mayHave
 }
 
 // addDoubt names the times of a doubtful life in which no process of its service was recorded.

@@ -95,6 +95,9 @@ func run(ctx context.Context, program string, arguments ...string) ([]byte, erro
 // Name returns the source as an operator gives it.
 func (u *Units) Name() string { return Name + ":" + u.pattern.text }
 
+// IsLocal makes u an inventory.Local.
+func (u *Units) IsLocal() {}
+
 // List is as in an inventory.Source.
 func (u *Units) List(since time.Time) inventory.Listing {
 	u.mu.Lock()
