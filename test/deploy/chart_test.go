@@ -112,3 +112,11 @@ func TestTheChartRendersTheSameTwice(t *testing.T) {
 		}
 	}
 }
+
+// The chart refuses values that would drop the keep_for of the config that it finds, so that must be left with the disks.
+func TestTheConfigOutlastsAnUninstall(t *testing.T) {
+	config := render(t, "", "--show-only", "templates/config.yaml")
+	if !strings.Contains(config, "helm.sh/resource-policy: keep") {
+		t.Errorf("the ConfigMap is\n%s", config)
+	}
+}
