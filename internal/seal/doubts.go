@@ -183,7 +183,7 @@ func (x *peerIndex) isOnSilentHost(h *host, p *format.Peer, owners []*host) bool
 
 // isRoute reports whether a peer's address was declared as a route, or else has no name and was translated to an enrolled host's.
 func (x *peerIndex) isRoute(h *host, p *format.Peer) bool {
-	if name := x.names.Find(p.Endpoint(), p.To); name != nil {
+	if name := x.nameOf(p, p.Untranslated()); name != nil {
 		return name.Route
 	}
 	return slices.ContainsFunc(p.Backends, func(b format.Backend) bool {

@@ -219,7 +219,19 @@ func (x *peerIndex) accountsFor(h *host, s *format.Summary, p *format.Peer) bool
 
 // isKnown is isEnrolled, but a name will do too.
 func (x *peerIndex) isKnown(h *host, p *format.Peer, far format.Backend) bool {
-	return x.isEnrolled(h, p, far) || x.names.Find(far.Address, p.To) != nil
+	return x.isEnrolled(h, p, far) || x.nameOf(p, far) != nil
+}
+
+// nameOf returns the statement that applies to the far end of some traffic, or nil. A TCP connection through a Service
+// outlives that Service, and still leads where it did.
+func (x *peerIndex) nameOf(p *format.Peer, far format.Backend) *format.PeerName {
+	if name := x.names.Find(far.Address, p.To); name != nil || far.OpenBy == 0 {
+		return name
+	}
+	if earlier := x.names.Find(far.Address, far.OpenBy); earlier != nil && strings.HasPrefix(earlier.Name, format.ServicePrefix) {
+		return earlier
+	}
+	return nil
 }
 
 // unknownBackend returns a private address to which a peer's was translated, and that is not known; or nil.

@@ -364,3 +364,17 @@ func TestASharedPortCastsNoDoubtThatAHeaderOrADeclarationRulesOut(t *testing.T) 
 		}
 	}
 }
+
+func TestAConnectionOutlivesItsService(t *testing.T) {
+	for _, c := range []struct {
+		name   string
+		openBy int64
+		want   seal.State
+	}{{format.ServicePrefix + "rates", 200, seal.Sealed}, {format.ServicePrefix + "rates", 400, seal.Partial}, {format.ServicePrefix + "rates", 0, seal.Partial}, {"rates", 200, seal.Partial}} {
+		f := newFleet("a")
+		f.talk("a", nil, format.Peer{Address: "10.96.0.71", Port: 80, OpenBy: c.openBy, Connections: read(40000)})
+		f.name(t, c.name, "10.96.0.71", 100)
+		f.Roster = f.Roster.WithdrawPeerName(c.name, 300)
+		f.want(t, 500, 600, c.want)
+	}
+}
