@@ -152,3 +152,22 @@ func TestALifeThatCameAndWentIsListedOrItsTimeIsNamed(t *testing.T) {
 		})
 	}
 }
+
+func TestAPodThatEndedWhileTheAgentWasAwayHasItsAddressListed(t *testing.T) {
+	server := apitest.New(t)
+	const job = `{"metadata": {"name": "cron", "uid": "1"}, "spec": {"nodeName": "node"}, "status": {"phase": "Succeeded",
+		"podIPs": [{"ip": "10.244.2.7"}], "containerStatuses": [{"state": {"terminated": {"startedAt": "2025-01-01T00:00:10Z", "finishedAt": "2025-01-01T00:00:11Z"}}}]}}`
+	server.Mux.HandleFunc(podsPath, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Has("watch") {
+			<-r.Context().Done()
+			return
+		}
+		fmt.Fprintf(w, `{"metadata": {"resourceVersion": "9"}, "items": [%s]}`, job)
+	})
+	n := must.Get(Watch(t.Context(), server.Client, "node", t.TempDir(), slog.New(slog.DiscardHandler)))
+	for _, stated := range []int64{5 * second, 20 * second} {
+		if n.List(clock.Time(stated)); len(n.TenantAddresses()) == 1 != (stated < 11*second) {
+			t.Errorf("with %d µs stated, the addresses are %v", stated, n.TenantAddresses())
+		}
+	}
+}

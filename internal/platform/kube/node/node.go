@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -40,11 +41,14 @@ type Node struct {
 	selector url.Values
 	pods     *api.Mirror[api.Pod]
 	gateways []netip.Addr
+	// lately has the addresses of the pods that have ended since the time that is stated. An agent that was away has listed none of them.
+	lately atomic.Pointer[[]netip.Addr]
 
 	// These are for List alone.
 	history   History
 	unwatched []inventory.Period
 	resume    resumePoint
+	ended     map[netip.Addr]time.Time // by when each address had been given up
 }
 
 // Watch follows a node's pods until ctx ends. It notes in the agent's data folder how far they have been stated.
@@ -102,7 +106,40 @@ func (n *Node) TenantAddresses() (all []netip.Addr) {
 			all = append(all, parseIPs(p.Status.PodIPs)...)
 		}
 	}
-	return all
+	if lately := n.lately.Load(); lately != nil {
+		all = append(all, *lately...)
+	}
+	slices.SortFunc(all, netip.Addr.Compare)
+	return slices.Compact(all)
+}
+
+// noteEnded brings lately up to date.
+func (n *Node) noteEnded(r api.Reading[api.Pod], now, stated time.Time) {
+	if n.ended == nil {
+		n.ended = map[netip.Addr]time.Time{}
+	}
+	isCurrent := map[api.UID]bool{}
+	for _, p := range r.Current {
+		isCurrent[p.UID] = true
+	}
+	for _, p := range slices.Concat(r.Past, r.Current) {
+		var end time.Time
+		for _, c := range p.Status.ContainerStatuses {
+			if t := c.State.Terminated; t != nil && p.Ended() && t.FinishedAt.After(end) {
+				end = t.FinishedAt.Add(time.Second) // it is rounded down
+			}
+		}
+		if !isCurrent[p.UID] && !p.Ended() {
+			end = now
+		}
+		for _, ip := range parseIPs(p.Status.PodIPs) {
+			if end.After(n.ended[ip]) {
+				n.ended[ip] = end
+			}
+		}
+	}
+	maps.DeleteFunc(n.ended, func(_ netip.Addr, end time.Time) bool { return end.Before(stated) })
+	n.lately.Store(new(slices.Collect(maps.Keys(n.ended))))
 }
 
 // Name returns Kubernetes.
@@ -111,6 +148,7 @@ func (n *Node) Name() string { return Kubernetes }
 // List is as in an inventory.Source.
 func (n *Node) List(since time.Time) inventory.Listing {
 	r, now := n.pods.Read(), time.Now()
+	n.noteEnded(r, now, since)
 	n.history.Recall(r.Past)
 	n.history.Update(r.Current, now, since)
 	for _, gap := range r.Missed {
