@@ -47,6 +47,24 @@ func TestAPinThatOneClusterHasLetExpireIsReported(t *testing.T) {
 	}
 }
 
+func TestAPinDoesNotAwaitAHostThatHasComeBack(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, "us")
+	s.record("us", "back", 0, 3)
+	s.record("us", "steady", 0, 8)
+	fenced := s.live["us"]
+	fenced.Roster = fenced.Roster.Fence("back", s.at(3))
+	s.live["us"] = fenced
+	c := s.open()
+	must.Do(t, c.Pin(t.Context(), "outage", s.at(4), s.at(5)))
+	for _, host := range []string{"steady", "back"} {
+		s.record("us", host, 8, map[string]int64{"steady": 20, "back": 21}[host])
+		if pin, err := s.verifiedPin(c); err != nil || len(pin.Awaited) == 0 != (host == "back") {
+			t.Errorf("once %s has shipped, the pin is %+v: %v", host, pin, err)
+		}
+	}
+}
+
 // No seal is ever stored of the time, since a host of the other cluster is awaited.
 func TestTheLossOfAPinThatWasNeverSealedIsReported(t *testing.T) {
 	s := newSite(t, "us", "eu")

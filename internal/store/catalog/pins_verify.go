@@ -120,6 +120,12 @@ func (v *view) lacks(cluster int, spans []seal.Span) (lost bool, awaited []hosti
 			forgotten := !slices.ContainsFunc(m.Roster.Members, func(member roster.Member) bool { return member.Host == host && member.Since < s.To })
 			lost = lost || forgotten && !v.mayHoldMore(cluster) && !v.hasUnreadArchive(cluster)
 		}
+		// One that was fenced, and has come back, has said all that it will.
+		hosts = slices.DeleteFunc(hosts, func(host string) bool {
+			return s.State == seal.Partial && m.Stored[host] > s.To && !slices.ContainsFunc(m.Roster.IncarnationsOf(host), func(in roster.Incarnation) bool {
+				return in.Until == 0 && m.Chains[roster.Key(host, in.ID)] <= s.To
+			})
+		})
 		for _, w := range s.Waits { // a pull also waits for a host's inventory, and for what its processes owe
 			if w.Cluster == m.Cluster && w.Host != "" {
 				hosts = append(hosts, w.Host)
