@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -126,6 +127,7 @@ func kubeAgentCommand(a *app) *cobra.Command {
 			}
 			return a.serveHost(cmd.Context(), &n, o, func(ctx context.Context, o agent.Options) error {
 				applicant.Node, applicant.Keys, applicant.Log = o.Host, o.Config.Keys, o.Log
+				applicant.Latest = filepath.Join(filepath.Dir(a.config), "generations.json")
 				return applicant.Run(ctx, func(ctx context.Context) error { return runAgent(ctx, o) })
 			})
 		},

@@ -10,5 +10,6 @@ kind: ConfigMap
 # It stays with the disks when the chart is uninstalled, so that the same check guards the next install.
 metadata: {name: reprise, namespace: {{ .Release.Namespace }}, annotations: {helm.sh/resource-policy: keep}}
 data:
+  generations.json: {{ toJson .Values.keys | quote }}
   config.yaml: |
     {{- include "reprise.config" . | nindent 4 }}

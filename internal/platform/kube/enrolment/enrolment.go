@@ -30,6 +30,8 @@ const (
 	// An agent renews its certificate every day, so it outlasts a month without a controller.
 	lifetime   = 30 * 24 * time.Hour
 	renewAfter = 24 * time.Hour
+	// generationsPoll is how often it reads which generations the chart has now.
+	generationsPoll = 5 * time.Second
 )
 
 // A Server gives agents their keys.
@@ -117,7 +119,9 @@ type Applicant struct {
 	Node        string
 	Keys        config.Keys
 	Generations Generations
-	Log         *slog.Logger
+	// Latest is a file with the chart's, in JSON. An agent follows that too, since one node that is down can hold up the rollout of all.
+	Latest string
+	Log    *slog.Logger
 }
 
 // Run gets the node's keys unless it has them, and then runs body. It starts body again after each renewal.
@@ -131,7 +135,7 @@ func (a Applicant) Run(ctx context.Context, body func(context.Context) error) er
 		go func() {
 			defer close(renewed)
 			defer stop()
-			client.Sleep(life, renewAfter-a.age())
+			a.Generations = a.awaitRenewal(life)
 			a.enrol(life)
 		}()
 		err := body(life)
@@ -142,6 +146,18 @@ func (a Applicant) Run(ctx context.Context, body func(context.Context) error) er
 		}
 	}
 	return nil
+}
+
+// awaitRenewal returns, once the node's keys are old or ctx has ended, the generations to ask for.
+func (a Applicant) awaitRenewal(ctx context.Context) Generations {
+	for ; ctx.Err() == nil && a.age() < renewAfter; client.Sleep(ctx, generationsPoll) {
+		var latest Generations
+		text, _ := os.ReadFile(a.Latest) // without it, the pod's own are all that is known
+		if json.Unmarshal(text, &latest) == nil && (latest.Trusted > a.Generations.Trusted || latest.Used > a.Generations.Used) {
+			return latest
+		}
+	}
+	return a.Generations
 }
 
 // age is the age of the node's certificate. One that is missing counts as expired.

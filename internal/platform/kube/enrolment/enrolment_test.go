@@ -26,7 +26,7 @@ func applicant(t *testing.T, status string, revoked ...string) Applicant {
 	cfg := &config.Config{Keys: config.Keys(t.TempDir()), Revoked: revoked}
 	must.Do(t, cfg.Keys.Generate())
 	server.Mux.HandleFunc("/apis/", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintf(w, `{"status": %s}`, status) })
-	server.Mux.Handle(Path, &Server{API: server.Client, Account: "agents", Log: log, Config: func() (*config.Config, error) { return cfg, nil }})
+	server.Mux.Handle(Path, &Server{API: server.Client, Account: "agents", Generations: Generations{Trusted: 1, Used: 1}, Log: log, Config: func() (*config.Config, error) { return cfg, nil }})
 	controller := *server.Client
 	controller.TokenFile = filepath.Join(t.TempDir(), "token")
 	must.Do(t, os.WriteFile(controller.TokenFile, []byte("token"), 0o600))
@@ -118,4 +118,25 @@ func TestKeysAreRotatedInStepsAndNeverReplaced(t *testing.T) {
 	}
 	must.Do(t, s.API.Delete(t.Context(), s.path()+"/reprise-keys"))
 	differs(update(2, 2, "restore it"), "ca.crt client.crt")
+}
+
+func TestAnAgentThatIsNotReplacedFollowsARotation(t *testing.T) {
+	a := applicant(t, agentsToken)
+	a.Generations, a.Latest = Generations{}, t.TempDir()+"/generations.json"
+	must.Do(t, os.WriteFile(a.Latest, []byte(`{"trusted": 1, "used": 1}`), 0o600))
+	a.enrol(t.Context())
+	serial := func() string { return must.Get(a.Keys.AgentTLS("n1")).Certificates[0].Leaf.SerialNumber.String() }
+	first := serial()
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	must.Do(t, a.Run(ctx, func(life context.Context) error {
+		if serial() != first {
+			stop()
+		}
+		<-life.Done()
+		return nil
+	}))
+	if serial() == first {
+		t.Error("it has kept its keys")
+	}
 }
