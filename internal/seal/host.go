@@ -215,7 +215,13 @@ func (v *Verdict) blockUnlessFenced(h *host, from, to int64, o obstacle) {
 		}
 		v.block(from, min(to, m.Until), o)
 		absent := Stretch{From: max(from, m.Until+1), To: min(to, back)}
-		v.block(absent.From, absent.To, absence(h.ID))
+		if m.Presumed == 0 {
+			v.block(absent.From, absent.To, absence(h.ID))
+		} else {
+			for _, s := range (Stretches{absent}).Without(v.evidence.Sealed.With(v.evidence.Recovered...).Within(m.Since, m.Presumed)) {
+				v.block(s.From, s.To, absence(h.ID))
+			}
+		}
 		// A removal gives up on the host's earlier memberships too.
 		removed := slices.ContainsFunc(h.removals[i:], func(r roster.Removal) bool { return r.After != 0 })
 		if o.state == Open && !removed && absent.From <= absent.To {

@@ -36,7 +36,7 @@ func awaitNewerHost(t *testing.T, listed ...string) {
 	must.Do(t, os.CopyFS(f.Dir("us-1"), os.DirFS(backup)))
 	f.Config.Clusters[0].Hosts = listed
 	f.StartAll()
-	if member, awaited := cut().Latest("newer"); !awaited || member.Since > backedUp+1 {
+	if member, awaited := cut().Latest("newer"); !awaited || member.Since > backedUp+1 || member.Presumed < backedUp+time.Hour.Microseconds() {
 		t.Errorf("the backup is of %d, and the newer host is %+v", backedUp, member)
 	}
 }

@@ -272,7 +272,7 @@ func (r *recorder) keepRoster(ctx context.Context) {
 			for _, change := range group {
 				ro = change.apply(ro)
 			}
-			return ro.Expect(listed.Hosts, closed)
+			return ro.Expect(listed.Hosts, closed, r.clock.Now())
 		})
 		// Until its first cut, an emptied roster is lower than the one that the hosts last heard of.
 		if err == nil && changed.Through != 0 {

@@ -37,13 +37,17 @@ func (r Roster) Declare(host string, addresses []netip.Prefix, now int64) Roster
 	return r
 }
 
+// longestCut is the most time, in µs, that one cut closes unless the recorders have been down.
+const longestCut = 5_000_000
+
 // Expect declares the hosts that a config lists, but for those whose declaration an operator has ended, and that have not come back.
 // They are awaited from closed on, which is Through as it was last stored: recorders that were down or restored may close hours at once.
-func (r Roster) Expect(hosts []string, closed int64) Roster {
+func (r Roster) Expect(hosts []string, closed, now int64) Roster {
 	through := r.Through
 	if through == 0 || len(hosts) == 0 {
 		return r
 	}
+	presumes := closed != 0 && now-closed > longestCut
 	if closed == 0 { // this is the first cut
 		closed = through
 		for _, m := range r.Members {
@@ -54,7 +58,11 @@ func (r Roster) Expect(hosts []string, closed int64) Roster {
 	for _, host := range hosts {
 		wasDeclared := slices.ContainsFunc(r.Declarations, func(d Declaration) bool { return d.Host == host })
 		if !wasDeclared || !r.IsDeclared(host) && r.Awaits(host) {
+			isNew := !r.Awaits(host)
 			r = r.Declare(host, nil, 0)
+			if latest, _ := r.Latest(host); isNew && presumes {
+				r.Members[slices.Index(r.Members, latest)].Presumed = now // Declare has made a new list
+			}
 		}
 	}
 	return r.Close(through)

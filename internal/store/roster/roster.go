@@ -48,6 +48,9 @@ type Member struct {
 	Early int64 `json:"early,omitempty"`
 	// Declared says that an operator added the host, and not its agent. Until is then Since.
 	Declared bool `json:"declared,omitempty"`
+	// Presumed, if not 0, says that up to this time it was declared only in case the recorders had been restored, and had forgotten it.
+	// What was sealed or copied before such a restore knows better.
+	Presumed int64 `json:"presumed,omitempty"`
 	// NamedBy is the other host on whose word this one was added, if any.
 	NamedBy string `json:"named_by,omitempty"`
 	// Recalled, if not 0, is the Since of an earlier membership that the recorders had lost, and an agent remembered.
@@ -106,7 +109,7 @@ func (r Roster) Merge(other Roster) Roster {
 	members := slices.Concat(r.Members, other.Members)
 	slices.SortFunc(members, func(a, b Member) int {
 		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Since, b.Since), cmp.Compare(b.Until, a.Until),
-			cmp.Compare(b.NamedBy, a.NamedBy), cmp.Compare(b.Recalled, a.Recalled))
+			cmp.Compare(b.NamedBy, a.NamedBy), cmp.Compare(b.Recalled, a.Recalled), cmp.Compare(b.Presumed, a.Presumed))
 	})
 	same := func(a, b Member) bool { return a.Host == b.Host && a.Since == b.Since }
 	for i := len(members) - 1; i > 0; i-- {
