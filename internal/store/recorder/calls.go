@@ -53,7 +53,7 @@ func (r *recorder) Put(ctx context.Context, request *api.PutRequest) (*api.PutRe
 	}
 	put := r.disk.Put
 	if len(r.fleet.Clusters) > 1 && areCopies(request.Items) {
-		put = func(items ...*api.Item) error { return r.putFromHost(otherClusters, items) }
+		put = r.putCopies
 	}
 	if len(request.Items) == 1 && retention.Owns(request.Items[0].Label.Topic) {
 		put = r.disk.PutVital

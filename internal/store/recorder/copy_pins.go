@@ -35,13 +35,26 @@ const (
 	recopyEvery = 6 * time.Hour
 	// The summaries are sent so many at a time. Calls fill a long link, and stay within what a client has in flight.
 	summariesPerBatch, copyCalls = 512, 4
-	// otherClusters is the host against whose share of the disk the copies count.
+	// copyRate bounds the bytes that one group sends in a second, so that its copy leaves the link to the seals.
+	copyRate = 32 << 20
+	// Copies may take one part in copyShare of their holder's disk, and none of its last quarter. They are charged to otherClusters.
+	copyShare     = 8
 	otherClusters = "other clusters' pins"
 )
 
 // areCopies reports whether some items that a recorder sends are of its pinned time. Recorders send each other no other chunks.
 func areCopies(items []*api.Item) bool {
 	return !slices.ContainsFunc(items, func(it *api.Item) bool { return it.Label.Topic != "" && it.Label.Topic != client.TopicCopies })
+}
+
+// putCopies stores another cluster's items, unless this one's hosts may need the room.
+func (r *recorder) putCopies(items ...*api.Item) error {
+	held, room := r.disk.Charged(otherClusters), r.room()
+	if size := room + r.disk.Bytes(); held >= size/copyShare || room < size/4 {
+		return fmt.Errorf("the recorder %s has %s free, and holds %s of other clusters' pins; enlarge the disk or keep_size, remove pins, or add an archive",
+			r.Name, config.Size(room), config.Size(held))
+	}
+	return r.disk.PutFrom(otherClusters, items...)
 }
 
 // holderIn returns nil if this recorder copies nothing to another cluster.
@@ -224,6 +237,9 @@ func (c *pinCopier) send(ctx context.Context, ids []api.ID) error {
 	err := c.sendLacking(ctx, slices.Collect(maps.Keys(labels)), func(_ context.Context, id api.ID) (*api.Item, error) {
 		return c.holder.Wrap(client.Item{ID: id, Topic: client.TopicCopies, Time: labels[id].Time, Summary: labels[id].Summary})
 	})
+	if err == nil { // one that the holder had for a pin that is removed may have gone meanwhile
+		err = c.sendLacking(ctx, slices.Collect(maps.Keys(chunks)), c.stored)
+	}
 	if err != nil {
 		return err
 	}
@@ -267,7 +283,8 @@ func (c *pinCopier) sendLacking(ctx context.Context, ids []api.ID, read func(con
 		sending.Go(func() error {
 			for more := true; more; {
 				var batch []*api.Item
-				for size := 0; size < api.BatchBytes/2; {
+				began, size := time.Now(), 0
+				for size < api.BatchBytes/2 {
 					var id api.ID
 					if id, more = take(); !more {
 						break
@@ -285,8 +302,9 @@ func (c *pinCopier) sendLacking(ctx context.Context, ids []api.ID, read func(con
 				if err := c.holder.PutWrapped(ctx, batch...); err != nil {
 					return err
 				}
+				client.Sleep(ctx, time.Duration(size)*copyCalls*time.Second/copyRate-time.Since(began))
 			}
-			return nil
+			return ctx.Err()
 		})
 	}
 	return sending.Wait()

@@ -28,6 +28,8 @@ const (
 	// These name the sweeper's places in its own disk's feed. No peer can have such a name.
 	markCursor, copiesCursor = " sweeper", " copies"
 	forever                  = math.MaxInt64
+	// onlyWhilePinned is the time until which the copies of another cluster's items are needed.
+	onlyWhilePinned = 1
 )
 
 // A sweeper deletes what no kept window needs.
@@ -209,8 +211,7 @@ func (s *sweeper) mark(horizon int64) error {
 	// The chunks of another cluster's pins are not audited: one that is missing here is not lost.
 	err := s.eachNewSummary(client.TopicCopies, copiesCursor, func(id api.ID, summary *format.Summary) error {
 		s.notePinned(id, summary)
-		_, to := summary.Extent()
-		return s.disk.Needed(client.IDs(summary.Chunks()), to)
+		return s.disk.Needed(client.IDs(summary.Chunks()), onlyWhilePinned)
 	})
 	if err != nil {
 		return err
@@ -304,6 +305,8 @@ func (s *sweeper) neededUntil(r disk.Resident, written int64) (int64, error) {
 		host, err := s.disk.ChargedTo(api.ID(l.Id))
 		if _, silent := s.silent[host]; silent {
 			return forever, err
+		} else if host == otherClusters && len(s.pins) == 0 {
+			return onlyWhilePinned, err
 		}
 		return written, err
 	case l.Topic == client.TopicSummaries || l.Topic == client.TopicCopies:
@@ -313,6 +316,9 @@ func (s *sweeper) neededUntil(r disk.Resident, written int64) (int64, error) {
 		}
 		if s.notePinned(api.ID(l.Id), summary); s.pinned[api.ID(l.Id)] { // it came after this turn's marking
 			return forever, nil
+		}
+		if l.Topic == client.TopicCopies {
+			return onlyWhilePinned, nil
 		}
 		if s.silent.endsWith(summary) {
 			return forever, nil
