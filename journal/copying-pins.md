@@ -36,11 +36,13 @@ No document promised that data stays in its region: any recorder already reads e
 
 ## What it costs
 
-`BenchmarkCopyingAPin` has six real recorders in one process, on loopback and a file system in memory, at a load of 140. A GiB was marked as copied 8.2 s after its pin, of which up to 2 s is the wait for a turn: 130 MB/s for one group. That is one run, and no long link was tried; four calls of 2 MiB bound it at 80 MB/s for a round trip of 100 ms.
+`BenchmarkCopyingAPin` has six real recorders in one process, on loopback and a file system in memory, at a load of 140. A GiB was marked as copied 8.2 s after its pin, of which up to 2 s is the wait for a turn: 130 MB/s for one group. That is one run, before the bound below, and no long link was tried.
 On real programs, `pin add` of four seconds that had just ended took 12 s, most of it waiting for the 10 s that follow a window. With all of one cluster's recorders destroyed, that window was pulled in 3.5 s, and replayed exactly.
 
 A pin keeps 17 minutes on each side, and all of that is copied, since the logs that close a cut can lie anywhere in it. At the full size's 11.5 GB a minute, a pin of 20 minutes sends 620 GB, and an alert's about 450 GB (estimated, not run).
-The copies count as one host on their holder, so they are refused before they could fill it.
+So each group's rate is now bounded at 32 MiB/s, which is about twice what it ingests. To copy only the chunks that the pin's plan needs would send a third as much. It was not built: a group cannot tell by itself what another cluster's overdue checkpoint or silence needs of it, and short epochs have no stored plans.
+
+The first version counted copies as one host on their holder, and we wrote that they could not fill it. [They could](bugs/TJ4-copy-of-a-pin-stops-sealing-and-outlasts-it.md). The same test found that [the listing took a copy for the original](bugs/TJ1-pin-list-hides-that-only-a-copy-is-left.md), and that [a new config hid it](bugs/TJ3-adding-an-archive-hides-a-pins-only-copy.md).
 
 ## What is left
 

@@ -108,13 +108,11 @@ func (a *app) printPins(cmd *cobra.Command, c *catalog.Catalog) error {
 				held[i] += " (not yet copied)"
 			}
 		}
-		for _, group := range p.Copied {
-			if !slices.Contains(p.Clusters, group) {
-				held = append(held, group+" (only as a copy)")
-			}
+		for _, cluster := range p.OnlyCopied {
+			held = append(held, cluster+" (only as a copy)")
 		}
 		return fmt.Sprintf("%s\t%s\t%s\t%s", p.Name, showTime(p.From), showTime(p.To), strings.Join(held, ", ")),
-			map[string]any{"name": p.Name, "from": window.Time(p.From), "to": window.Time(p.To), "clusters": p.Clusters, "copied": p.Copied, "lost": p.Lost, "awaited": awaited}
+			map[string]any{"name": p.Name, "from": window.Time(p.From), "to": window.Time(p.To), "clusters": p.Clusters, "copied": p.Copied, "only_copied": p.OnlyCopied, "lost": p.Lost, "awaited": awaited}
 	})
 	return cmp.Or(err, errors.Join(unsure, losses))
 }

@@ -110,10 +110,17 @@ func (c *Copied) adds(live seal.Manifest) bool {
 }
 
 // consult starts to read a cluster's archive. The result is to be called with what its recorders
-// said, and waits longer if that was nothing.
+// said, and waits longer if that was nothing. It adds any copy of its pins that the look is to read.
 func (c *Catalog) consult(ctx context.Context, i int) func(live seal.Manifest, failure error) Copied {
+	archived := c.consultArchive(ctx, i)
+	return func(live seal.Manifest, failure error) Copied {
+		return c.pinCopies.beside(archived(live, failure), c.groups[i], live, failure)
+	}
+}
+
+func (c *Catalog) consultArchive(ctx context.Context, i int) func(live seal.Manifest, failure error) Copied {
 	if c.archives == nil {
-		return func(live seal.Manifest, failure error) Copied { return c.pinCopies.of(c.groups[i], live, failure) }
+		return func(seal.Manifest, error) Copied { return Copied{} }
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	answer := make(chan Copied, 1)
@@ -205,9 +212,9 @@ func (c *Catalog) sources(v *view, i int) []source {
 	}
 	archived := c.archives[i].Chunks(copied.listed.From, copied.listed.To)
 	if copied.Needed && v.failures[i] != nil {
-		return []source{archived, recorders}
+		return slices.Concat([]source{archived}, c.holdersOf(v, i), []source{recorders})
 	}
-	return []source{recorders, archived}
+	return append([]source{recorders, archived}, c.holdersOf(v, i)...)
 }
 
 // archiveHas reports whether a cluster's archive has a summary within a page of an instant.

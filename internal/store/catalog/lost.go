@@ -38,7 +38,7 @@ func (c *Catalog) noteDoubts(v *view, i int, kept retention.Kept) {
 // unarchived returns the part of some time for which a group's archive does not vouch.
 func (c *Catalog) unarchived(v *view, group int, times seal.Stretches) seal.Stretches {
 	copied, m := &v.copies[group], v.manifests[v.clusterOf[group]]
-	if len(times) == 0 || copied.Through == 0 {
+	if len(times) == 0 || copied.Through == 0 || copied.holders != nil { // their manifest tells of time that the archive never had
 		return times
 	}
 	// Time may need the summaries of the epochs around it.

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,14 +25,19 @@ import (
 // pinCopies has, by the name of its group, each copy that a look is to read.
 type pinCopies map[string]Copied
 
-// of is consult for a group that has no archive.
-func (p pinCopies) of(group *client.Cluster, live seal.Manifest, failure error) Copied {
-	copied := p[group.Name]
-	if failure != nil && !copied.Needed {
-		return Copied{}
+// beside returns what a group's archive holds, which may be nothing, with the copy of its pins. A copy may be older than the archive.
+func (p pinCopies) beside(archived Copied, group *client.Cluster, live seal.Manifest, failure error) Copied {
+	copied, found := p[group.Name]
+	if !found || failure != nil && !copied.Needed {
+		return archived
 	}
-	copied.Needed = copied.Needed && (failure != nil || group.IsMain() && live.Roster.Through == 0)
-	return copied
+	archived.of, archived.Failure = copied.of, cmp.Or(archived.Failure, copied.Failure)
+	if copied.Turn > 0 {
+		archived.Turn, archived.Manifest = max(archived.Turn, 1), copied.Manifest.Merge(archived.Manifest)
+		archived.holders, archived.pinned = copied.holders, copied.pinned
+		archived.Needed = archived.Needed || copied.Needed && (failure != nil || group.IsMain() && live.Roster.Through == 0)
+	}
+	return archived
 }
 
 func pinnedIn(kept []retention.Kept) (pinned seal.Stretches) {
@@ -49,11 +55,11 @@ func pinnedIn(kept []retention.Kept) (pinned seal.Stretches) {
 func (c *Catalog) withPinCopies(ctx context.Context, v *view, from, to int64) (*view, error) {
 	margin := c.settings.PinMargin().Microseconds() // which is copied too
 	pinned := v.pinned.Within(from-margin, min(to, math.MaxInt64-margin)+margin)
-	if !c.CopiesPins() || len(pinned) == 0 {
+	if len(c.fleet.Clusters) == 1 || len(pinned) == 0 { // a copy that was made under an earlier config still counts
 		return v, nil
 	}
 	found := make([]Copied, len(c.groups))
-	c.eachGroup(func(i int, _ *client.Cluster) {
+	c.eachListedGroup(func(i int, _ *client.Cluster) {
 		if c.mayLack(v, i, max(from, pinned[0].From-margin)) {
 			found[i] = c.findPinCopy(ctx, v, i, seal.Stretch{From: from, To: to})
 		}
@@ -84,7 +90,7 @@ func (c *Catalog) findPinCopy(ctx context.Context, v *view, group int, span seal
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
 	marks, failures := make([]retention.CopyMark, len(c.groups)), slices.Clone(v.failures)
-	c.eachGroup(func(i int, other *client.Cluster) {
+	c.eachListedGroup(func(i int, other *client.Cluster) {
 		if v.clusterOf[i] != v.clusterOf[group] && failures[i] == nil {
 			marks[i], _, failures[i] = retention.ReadCopyMark(ctx, other, c.groups[group].Name)
 		}
@@ -98,16 +104,16 @@ func (c *Catalog) findPinCopy(ctx context.Context, v *view, group int, span seal
 	}
 	copied.Needed = copied.Turn > 0 && len(copied.pinned.Around(span.From, span.To)) == 0
 	holder := slices.Index(c.groups, retention.Holder(c.fleet, c.groups[group]))
-	if failures[holder] != nil && copied.Turn == 0 && len(v.doubted[v.clusterOf[group]].Within(span.From, span.To)) > 0 {
+	if c.CopiesPins() && failures[holder] != nil && copied.Turn == 0 && len(v.doubted[v.clusterOf[group]].Within(span.From, span.To)) > 0 {
 		copied.Failure = fmt.Errorf("%s has the copy of its pinned time: %w", c.groups[holder].Title(), failures[holder])
 	}
 	return copied
 }
 
-// copiedSummaries returns a group's summaries from one time through another, from its archive or its holders. Some may come twice.
+// copiedSummaries returns a group's summaries from one time through another, from its archive and its holders. Some may come twice.
 func (c *Catalog) copiedSummaries(ctx context.Context, v *view, group int, from, to int64) (items []client.Item, failures error) {
 	if c.archives != nil {
-		return c.archives[group].Summaries(ctx, from, to)
+		items, failures = c.archives[group].Summaries(ctx, from, to)
 	}
 	for _, holder := range v.copies[group].holders {
 		// A call has a time limit, and pinned time is only here and there.
@@ -142,17 +148,20 @@ func (s spareSource) Get(ctx context.Context, id client.ID) ([]byte, error) {
 	return chunk, nil
 }
 
-// sourcesWithHolders is sources for a group that has no archive.
-func (c *Catalog) sourcesWithHolders(v *view, group int) []source {
-	recorders, copied := c.groups[group], v.copies[group]
-	var holders []source
-	for _, holder := range copied.holders {
+func (c *Catalog) holdersOf(v *view, group int) (holders []source) {
+	for _, holder := range v.copies[group].holders {
 		holders = append(holders, c.groups[holder])
 	}
+	return holders
+}
+
+// sourcesWithHolders is sources for a group that has no archive.
+func (c *Catalog) sourcesWithHolders(v *view, group int) []source {
+	recorders, copied, holders := c.groups[group], v.copies[group], c.holdersOf(v, group)
 	switch {
 	case copied.Needed || len(copied.alone) > 0 && len(holders) > 0:
 		return append(holders, recorders)
-	case len(holders) == 0 && c.CopiesPins():
+	case len(holders) == 0 && len(c.fleet.Clusters) > 1:
 		return []source{recorders, spareSource{retention.Holder(c.fleet, recorders)}}
 	}
 	return append([]source{recorders}, holders...)
@@ -163,7 +172,7 @@ func (c *Catalog) holdersMarks(ctx context.Context, v *view) []retention.CopyMar
 	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
 	defer cancel()
 	marks := make([]retention.CopyMark, len(c.groups))
-	c.eachGroup(func(i int, group *client.Cluster) {
+	c.eachListedGroup(func(i int, group *client.Cluster) {
 		if holder := retention.Holder(c.fleet, group); c.CopiesPins() && v.failures[slices.Index(c.groups, holder)] == nil {
 			marks[i], _, _ = retention.ReadCopyMark(ctx, holder, group.Name) // with an error, nothing is shown to be copied
 		}

@@ -64,9 +64,17 @@ func TestAPinOutlivesItsCluster(t *testing.T) {
 		s.expect(c, 4, 5, seal.Sealed)
 		s.expect(c, 10, 11, seal.Sealed) // what a pin keeps around itself
 		s.expect(c, 40, 41, seal.Lost)
-		if pin, err := s.verifiedPin(c); err != nil || !slices.Contains(pin.Copied, "eu") {
+		if pin, err := s.verifiedPin(c); err != nil || !slices.Equal(pin.OnlyCopied, []string{"eu"}) {
 			t.Errorf("the pin is %+v: %v", pin, err)
 		}
+		must.Do(t, c.Pin(t.Context(), "incident", s.at(4), s.at(5))) // as eu's next sweep would
+		if pin, err := s.verifiedPin(c); err != nil || !slices.Equal(pin.OnlyCopied, []string{"eu"}) || slices.Contains(slices.Concat(pin.Clusters, pin.Copied), "eu") {
+			t.Errorf("once eu has the pin again, that is %+v: %v", pin, err)
+		}
+		c.settings.LocalPins = true
+		s.expectPull(c, 4, 5, seal.Sealed)
+		s.recorders.Config.Archive = "file://" + t.TempDir()
+		s.expectPull(s.open(), 4, 5, seal.Sealed)
 	})
 }
 
@@ -175,4 +183,53 @@ func BenchmarkCopyingAPin(b *testing.B) {
 	for mark := (retention.CopyMark{}); len(mark.Pins) == 0; time.Sleep(50 * time.Millisecond) {
 		mark, _, _ = retention.ReadCopyMark(b.Context(), c.groups[0], "eu")
 	}
+}
+
+func TestACopyLeavesItsHolderRoomAndGoesWithItsPin(t *testing.T) {
+	recordertest.InVirtualTime(t, func(t *testing.T) {
+		const size = 32 << 20
+		s, c := pinnedSite(t, func(cfg *config.Config) { cfg.KeepSize = size })
+		fleet := s.recorders.DialPrivileged()
+		for i := range int64(20) {
+			body := make([]byte, 1<<20)
+			rand.Read(body)
+			summary := format.Summary{Host: "eu-host", Cluster: "eu", Incarnation: 1, Since: s.at(4) + i, Time: s.at(4) + i, Log: format.Sum(body)}
+			must.Do(t, fleet.Cluster("eu").Put(t.Context(), client.Item{ID: summary.Log, Body: body}, client.Note(client.TopicSummaries, summary.Time, summary.Encode())))
+		}
+		stored := func() int64 { return fleet.Cluster("us").Health(t.Context())[0].GetStoredBytes() }
+		time.Sleep(time.Minute)
+		if stored() < 1<<20 || stored() > size/2 {
+			t.Errorf("the holder has %d bytes of %d", stored(), size)
+		}
+		must.Do(t, c.Unpin(t.Context(), "incident"))
+		time.Sleep(15 * time.Minute)
+		if stored() > 1<<20 {
+			t.Errorf("with no pin, the holder has %d bytes", stored())
+		}
+	})
+}
+
+// The recorders of eu are restored from a backup of minute 2, and their config now lists a host that came after minute 60.
+func TestARestoreDoesNotAwaitAListedHostInTimeThatWasSealedOrCopied(t *testing.T) {
+	recordertest.InVirtualTime(t, func(t *testing.T) {
+		s, c := pinnedSite(t, func(*config.Config) {})
+		s.awaitCopies(c)
+		s.record("us", "us-host", 60, 70)
+		s.empty("eu")
+		s.record("eu", "eu-host", 0, 2)
+		restored := s.live["eu"]
+		restored.Roster = restored.Roster.Expect([]string{"newer"}, restored.Roster.Through, s.at(70)).Close(s.at(70))
+		storeManifest(t, s.recorders.Dial(config.RoleRecorder).Cluster("eu"), s.at(70), restored)
+		s.expectPull(c, 4, 5, seal.Sealed)
+		if _, _, err := c.plan(t.Context(), Request{Span: between(s.at(65), s.at(66)), refusesBriefly: true}); !slices.Contains(must.Get(asRefusal(err)).Absent, "newer") {
+			t.Errorf("in the outage, it is not awaited: %+v", err)
+		}
+	})
+}
+
+func asRefusal(err error) (*Refusal, error) {
+	if r, ok := errors.AsType[*Refusal](err); ok {
+		return r, nil
+	}
+	return nil, fmt.Errorf("it is not refused: %v", err)
 }

@@ -46,11 +46,12 @@ type Pin struct {
 	Name     string
 	From, To int64
 	Clusters []string
-	// VerifyPins sets these four.
-	Copied  []string    // the groups whose part another cluster has; one that was rebuilt is not among the Clusters
-	Problem error       // why a pull of all of it is refused for good, or nil; it is an ErrPinLost or an ErrPinLacking
-	Lost    []string    // the clusters that have lost some of their part of it
-	Awaited []hostid.ID // the hosts that have yet to account for some of its past; their clusters may or may not have been given that
+	// VerifyPins sets these five.
+	Copied     []string    // the Clusters whose part another cluster has too
+	OnlyCopied []string    // the clusters that have lost their part, so that only another cluster has it; they are not among the Clusters
+	Problem    error       // why a pull of all of it is refused for good, or nil; it is an ErrPinLost or an ErrPinLacking
+	Lost       []string    // the clusters that have lost some of their part of it
+	Awaited    []hostid.ID // the hosts that have yet to account for some of its past; their clusters may or may not have been given that
 
 	unconfirmed []string // the clusters in which it is only retention.Asked
 }
@@ -82,7 +83,7 @@ func (c *Catalog) ReachablePins(ctx context.Context) (pins []Pin, unsure, unread
 			}
 			i := slices.IndexFunc(pins, func(o Pin) bool { return o.Name == p.Name && o.From == p.From && o.To == p.To })
 			if i < 0 {
-				i, pins = len(pins), append(pins, Pin{Name: p.Name, From: p.From, To: p.To, Clusters: []string{}, Copied: []string{}, Lost: []string{}})
+				i, pins = len(pins), append(pins, Pin{Name: p.Name, From: p.From, To: p.To, Clusters: []string{}, Copied: []string{}, OnlyCopied: []string{}, Lost: []string{}})
 			}
 			if p.State == retention.Held {
 				pins[i].Clusters = append(pins[i].Clusters, cluster.Name)

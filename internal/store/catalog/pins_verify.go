@@ -56,10 +56,7 @@ func (c *Catalog) VerifyPins(ctx context.Context, pins []Pin) (losses error) {
 	}
 	marks := c.holdersMarks(ctx, v)
 	for i, p := range pins {
-		pins[i].Copied = slices.DeleteFunc(c.copiedGroups(v, marks, p.From, p.To), func(group string) bool {
-			cluster := c.fleet.Group(group).Main().Name
-			return p.Problem != nil && !slices.Contains(p.Clusters, group) || slices.ContainsFunc(p.Awaited, func(host hostid.ID) bool { return host.Cluster == cluster })
-		})
+		pins[i].Copied = slices.DeleteFunc(c.copiedGroups(v, marks, p.From, p.To), func(group string) bool { return !slices.Contains(p.Clusters, group) })
 	}
 	return losses
 }
@@ -88,7 +85,14 @@ func (c *Catalog) verifyPin(ctx context.Context, v *view, p *Pin) error {
 		} else {
 			p.Awaited = append(p.Awaited, awaited...)
 		}
-		if lost || len(awaited) > 0 || v.cannotGive(i, p) {
+		isOnlyCopied := v.anyGroupOf(i, func(group int) bool {
+			copied := v.copies[group]
+			return copied.holders != nil && (copied.Needed || len(copied.alone.Within(p.From, p.To)) > 0)
+		})
+		if isOnlyCopied && !lost && len(awaited) == 0 {
+			p.OnlyCopied = append(p.OnlyCopied, m.Cluster)
+		}
+		if lost || len(awaited) > 0 || isOnlyCopied || v.cannotGive(i, p) {
 			p.Clusters = slices.DeleteFunc(p.Clusters, func(group string) bool { return c.fleet.Group(group).Main().Name == m.Cluster })
 		}
 	}
