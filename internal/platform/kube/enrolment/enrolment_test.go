@@ -26,7 +26,7 @@ func applicant(t *testing.T, status string, revoked ...string) Applicant {
 	cfg := &config.Config{Keys: config.Keys(t.TempDir()), Revoked: revoked}
 	must.Do(t, cfg.Keys.Generate())
 	server.Mux.HandleFunc("/apis/", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintf(w, `{"status": %s}`, status) })
-	server.Mux.Handle(Path, &Server{API: server.Client, Account: "agents", Generations: Generations{Trusted: 1, Used: 1}, Log: log, Config: func() (*config.Config, error) { return cfg, nil }})
+	server.Mux.Handle(Path, &Server{API: server.Client, Account: "agents", Log: log, Config: func() (*config.Config, error) { return cfg, nil }})
 	controller := *server.Client
 	controller.TokenFile = filepath.Join(t.TempDir(), "token")
 	must.Do(t, os.WriteFile(controller.TokenFile, []byte("token"), 0o600))
@@ -122,8 +122,8 @@ func TestKeysAreRotatedInStepsAndNeverReplaced(t *testing.T) {
 
 func TestAnAgentThatIsNotReplacedFollowsARotation(t *testing.T) {
 	a := applicant(t, agentsToken)
-	a.Generations, a.Latest = Generations{}, t.TempDir()+"/generations.json"
-	must.Do(t, os.WriteFile(a.Latest, []byte(`{"trusted": 1, "used": 1}`), 0o600))
+	a.Generations, a.Latest = Generations{Trusted: -1}, t.TempDir()+"/generations.json" // the controller's are 0
+	must.Do(t, os.WriteFile(a.Latest, []byte(`{"trusted": 0, "used": 0}`), 0o600))
 	a.enrol(t.Context())
 	serial := func() string { return must.Get(a.Keys.AgentTLS("n1")).Certificates[0].Leaf.SerialNumber.String() }
 	first := serial()
