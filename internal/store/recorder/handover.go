@@ -18,7 +18,7 @@ import (
 
 const (
 	handoverEvery = 2 * time.Second
-	// wholeHandoverEvery spaces the sending of the whole log, for a main group that was restored, or an entry that came late.
+	// wholeHandoverEvery spaces the sending of the whole log, for an entry that came late.
 	wholeHandoverEvery = 6 * time.Hour
 	// recentEntries is how far before the last turn the others begin, since peers pass on entries late.
 	recentEntries = 10 * time.Minute
@@ -49,15 +49,20 @@ func (r *recorder) gatherAudit(ctx context.Context) {
 
 // A handover is how much of its log a recorder has sent.
 type handover struct {
-	whole time.Time        // when it last sent all
-	from  int64            // since then, it has sent all before this
-	sent  map[api.ID]int64 // and these, with their times
+	whole  time.Time        // when it last sent all
+	from   int64            // since then, it has sent all before this
+	sent   map[api.ID]int64 // and these, with their times
+	latest []api.ID         // the last of all, if any, which a group that was emptied or restored lacks
 }
 
 func (r *recorder) handOver(ctx context.Context, to *client.Cluster, h *handover) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	if h.sent == nil || h.from != 0 && time.Since(h.whole) > wholeHandoverEvery {
+	copies, err := to.Copies(ctx, h.latest)
+	if err != nil {
+		return err
+	}
+	if h.sent == nil || slices.Contains(copies, 0) || h.from != 0 && time.Since(h.whole) > wholeHandoverEvery {
 		*h = handover{sent: map[api.ID]int64{}}
 	}
 	now, current := r.clock.Now(), true
@@ -83,7 +88,7 @@ func (r *recorder) handOver(ctx context.Context, to *client.Cluster, h *handover
 			return err
 		}
 		for _, l := range some {
-			h.sent[api.ID(l.Id)] = l.Time
+			h.sent[api.ID(l.Id)], h.latest = l.Time, []api.ID{api.ID(l.Id)}
 		}
 	}
 	if !current || now == 0 {
