@@ -19,6 +19,7 @@ import (
 	"reprise.dev/reprise/internal/store/client"
 	"reprise.dev/reprise/internal/store/manifests"
 	"reprise.dev/reprise/internal/store/retention"
+	"reprise.dev/reprise/internal/store/roster"
 	"reprise.dev/reprise/internal/task"
 	"reprise.dev/reprise/internal/window"
 )
@@ -120,6 +121,7 @@ type view struct {
 	unlisted        map[string]seal.Stretch
 	acceptsUnlisted bool // that time is judged without the cluster, and does not count as expired
 
+	rosters     []roster.Roster  // by cluster: as its recorders have it
 	founded     []int64          // by cluster: when the first host joined that its recorders know of, or now
 	held        []seal.Stretches // by group: the sealed time whose data its recorders had when they got its seal
 	doubted     []seal.Stretches // by cluster: the sealed time of which it may have lost its part

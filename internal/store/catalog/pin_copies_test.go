@@ -143,6 +143,8 @@ func TestAnAuditLogOutlivesItsCluster(t *testing.T) {
 		s, c := pinnedSite(t, func(*config.Config) {})
 		must.Get(c.groups[1].Get(client.WithPurpose(t.Context(), "in eu"), siteChunk.ID))
 		time.Sleep(10 * time.Second)
+		s.empty("us")
+		time.Sleep(10 * time.Second)
 		s.empty("eu")
 		if log := must.Get(c.Audit(t.Context(), time.Hour)); !slices.ContainsFunc(log, func(e audit.Entry) bool { return e.Detail == "in eu" }) {
 			t.Errorf("the log is %+v", log)
@@ -232,4 +234,19 @@ func asRefusal(err error) (*Refusal, error) {
 		return r, nil
 	}
 	return nil, fmt.Errorf("it is not refused: %v", err)
+}
+
+func TestAPinThatWasOnlyPartlyCopiedIsLost(t *testing.T) {
+	recordertest.InVirtualTime(t, func(t *testing.T) {
+		s, c := pinnedSite(t, func(*config.Config) {})
+		must.Do(t, errors.Join(c.Unpin(t.Context(), "incident"), c.Pin(t.Context(), "across the end", s.at(58), s.at(62))))
+		time.Sleep(time.Minute)
+		s.record("us", "us-host", 60, 70)
+		s.empty("eu")
+		s.live["eu"] = seal.Manifest{Roster: roster.Roster{}.Remove("eu-host", s.at(64), false)}
+		s.record("eu", "newer", 65, 70)
+		if pin, err := s.verifiedPin(c); !errors.Is(err, ErrPinLost) || !slices.Equal(pin.Lost, []string{"eu"}) {
+			t.Errorf("the pin is %+v: %v", pin, err)
+		}
+	})
 }

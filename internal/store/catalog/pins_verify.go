@@ -121,7 +121,12 @@ func (v *view) lacks(cluster int, spans []seal.Span) (lost bool, awaited []hosti
 		hosts := namedHosts(s, m.Cluster, seen)
 		for _, host := range hosts {
 			// Others remember that it ran then, and its own recorders do not.
-			forgotten := !slices.ContainsFunc(m.Roster.Members, func(member roster.Member) bool { return member.Host == host && member.Since < s.To })
+			ranThen := func(member roster.Member) bool { return member.Host == host && member.Since < s.To }
+			forgotten := !slices.ContainsFunc(m.Roster.Members, ranThen)
+			if copied := v.copies[cluster]; copied.holders != nil { // that remembers it too, and lacks nothing of a host that was fenced by then
+				wasFenced := func(member roster.Member) bool { return ranThen(member) && member.Until != 0 && member.Until < s.To }
+				forgotten = !slices.ContainsFunc(v.rosters[cluster].Members, ranThen) && !slices.ContainsFunc(copied.Manifest.Roster.Members, wasFenced)
+			}
 			lost = lost || forgotten && !v.mayHoldMore(cluster) && !v.hasUnreadArchive(cluster)
 		}
 		// One that was fenced, and has come back, has said all that it will.

@@ -27,6 +27,7 @@ func (v *view) noteWitnessed(live []seal.Manifest) {
 			first = min(first, member.Since+1)
 			enrolled = append(enrolled, seal.Stretch{From: member.Since + 1, To: cmp.Or(m.Removal(member).After, v.now)})
 		}
+		v.rosters = append(v.rosters, m.Roster)
 		v.founded, leaps = append(v.founded, first), append(leaps, m.Leaps...)
 	}
 	v.leaps = seal.Stretches{}.With(leaps...)
