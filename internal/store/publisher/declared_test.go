@@ -22,7 +22,7 @@ func testADeclaredHostGoesOnlyOnAnOperatorsWord(t *testing.T) {
 	us, operator := f.Dial(config.RoleRecorder).Cluster("us"), f.Dial(config.RoleClient).Cluster("us")
 	long := time.Now().Add(-2 * time.Hour)
 	p := &publisher{
-		cluster: us, settings: config.DefaultRecording(), log: slog.New(slog.DiscardHandler), steady: long,
+		cluster: us, settings: config.DefaultRecording(), log: slog.New(slog.DiscardHandler), steady: long, suspect: func(int64, string) {},
 		heard: map[string]time.Time{}, farewells: map[string]int64{}, promised: map[string]int64{},
 		manifest: seal.Manifest{Cluster: "us"}.Merge(seal.Manifest{}),
 	}

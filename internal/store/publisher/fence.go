@@ -55,6 +55,7 @@ func (p *publisher) fenceHosts(ctx context.Context, now int64) error {
 			return err
 		}
 		delete(p.unread, h.name)
+		p.suspectUntilFenced(h.last, now)
 	}
 	return nil
 }
@@ -125,6 +126,7 @@ func (p *publisher) sightOthers(now, latest int64) {
 		if !seen.IsFenced() && p.overdue(seen.Through, now, time.Time{}) {
 			p.log.Warn("fencing a silent cluster", "cluster", name)
 			p.suspect(seen.Through, "")
+			p.suspectUntilFenced(seen.Through, now)
 			seen.Fenced = now - p.settings.FenceAfter.Microseconds()
 		}
 		seen.Listed = max(seen.Listed, now)

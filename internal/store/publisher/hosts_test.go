@@ -27,7 +27,7 @@ func testHostsLeaveAndAreRemoved(t *testing.T) {
 	us := f.Dial(config.RoleRecorder).Cluster("us")
 	long := time.Now().Add(-2 * time.Hour)
 	p := &publisher{
-		cluster: us, settings: config.DefaultRecording(), log: slog.New(slog.DiscardHandler), steady: long,
+		cluster: us, settings: config.DefaultRecording(), log: slog.New(slog.DiscardHandler), steady: long, suspect: func(int64, string) {},
 		heard: map[string]time.Time{}, farewells: map[string]int64{}, promised: map[string]int64{},
 		manifest: seal.Manifest{Cluster: "us"}.Merge(seal.Manifest{}),
 	}

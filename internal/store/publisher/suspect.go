@@ -2,6 +2,7 @@ package publisher
 
 import (
 	"cmp"
+	"time"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/store/roster"
@@ -23,6 +24,16 @@ func (p *publisher) suspectSilentHosts(now int64) {
 			p.suspected[key] = last
 			p.suspect(last, key)
 		}
+	}
+}
+
+// suspectUntilFenced reports the time by which a fence is late. Readers keep nothing until they hear of the fence, and
+// the report of a silence covers only FenceAfter and a little more.
+func (p *publisher) suspectUntilFenced(last, now int64) {
+	const usualDelay = 3 * time.Second
+	covered := p.settings.FenceAfter.Microseconds()
+	for since := now - covered; since > max(last+usualDelay.Microseconds(), now-format.UploadWithin); since -= covered {
+		p.suspect(since, "")
 	}
 }
 
