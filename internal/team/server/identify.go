@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -8,6 +9,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 
 	"github.com/coreos/go-oidc/v3/oidc"
@@ -15,52 +17,71 @@ import (
 )
 
 // identify redeems the provider's code, and verifies what that says.
-func (s *Server) identify(r *http.Request, attempt url.Values) (who session, _ error) {
+func (s *Server) identify(r *http.Request, attempt url.Values) (who session, g grant, _ error) {
 	if refusal := r.FormValue("error"); refusal != "" {
-		return who, fmt.Errorf("%s: %s", refusal, r.FormValue("error_description"))
+		return who, g, fmt.Errorf("%s: %s", refusal, r.FormValue("error_description"))
 	}
 	ctx, provider, client, err := s.discover(r.Context())
 	if err != nil {
-		return who, err
+		return who, g, err
 	}
 	granted, err := client.Exchange(ctx, r.FormValue("code"), oauth2.VerifierOption(attempt.Get("verifier")))
 	if err != nil {
-		return who, err
+		return who, g, err
 	}
 	signed, _ := granted.Extra("id_token").(string)
-	id, err := provider.Verifier(&oidc.Config{ClientID: client.ClientID}).Verify(ctx, signed)
+	id, claims, err := s.verify(ctx, provider, signed)
 	if err != nil {
-		return who, err
+		return who, g, err
 	}
 	if id.Nonce != attempt.Get("nonce") || id.Subject == "" {
-		return who, errors.New("the ID token is for another sign-in, or has no subject")
+		return who, g, errors.New("the ID token is for another sign-in, or has no subject")
 	}
-	claims := map[string]any{}
-	if err := id.Claims(&claims); err != nil {
-		return who, err
+	wanted := s.settings.OIDC.GroupsClaim
+	g = grant{Token: granted, GroupsInIDToken: claimAt(claims, wanted) != nil}
+	if err := s.addUserInfo(ctx, provider, granted, id.Subject, claims); err != nil { // a session would have no rights
+		return who, g, err
 	}
-	if party, named := claims["azp"]; named && party != client.ClientID {
-		return who, errors.New("the ID token was issued to another client")
-	}
-	name, wanted := nameIn(claims, id.Subject), s.settings.OIDC.GroupsClaim
-	if claimAt(claims, wanted) == nil && provider.UserInfoEndpoint() != "" { // some providers give groups only here
-		info, err := provider.UserInfo(ctx, oauth2.StaticTokenSource(granted))
-		if err != nil { // a session would have no rights for all its length
-			return who, fmt.Errorf("the ID token has no claim %q, and UserInfo failed: %w", wanted, err)
-		}
-		if info.Subject != id.Subject {
-			return who, errors.New("UserInfo is of another subject")
-		}
-		if err := info.Claims(&claims); err != nil {
-			return who, err
-		}
-		name = nameIn(claims, id.Subject)
-	}
-	groups := groupsIn(claimAt(claims, wanted))
+	name, groups := nameIn(claims, id.Subject), groupsIn(claimAt(claims, wanted))
 	if len(groups) == 0 { // Entra ID sends _claim_names in place of over 200 groups
 		s.log.Warn("a person has no rights, since the provider names no group in groups_claim", "who", name, "groups_claim", wanted, "claims", slices.Sorted(maps.Keys(claims)))
 	}
-	return session{Name: name, Subject: id.Subject, Groups: groups}, nil
+	if granted.RefreshToken == "" {
+		s.log.Warn("the provider gave no refresh token, so a person may keep their groups for session_length; add offline_access to scopes", "who", name)
+	}
+	return session{Name: name, Subject: id.Subject, Groups: groups, Asked: time.Now()}, g, nil
+}
+
+// verify checks that the provider has issued an ID token to this server, and returns its claims.
+func (s *Server) verify(ctx context.Context, provider *oidc.Provider, signed string) (*oidc.IDToken, map[string]any, error) {
+	id, err := provider.Verifier(&oidc.Config{ClientID: s.settings.OIDC.ClientID}).Verify(ctx, signed)
+	if err != nil {
+		return nil, nil, err
+	}
+	claims := map[string]any{}
+	if err := id.Claims(&claims); err != nil {
+		return nil, nil, err
+	}
+	if party, named := claims["azp"]; named && party != s.settings.OIDC.ClientID {
+		return nil, nil, errors.New("the ID token was issued to another client")
+	}
+	return id, claims, nil
+}
+
+// addUserInfo adds UserInfo's claims to those that lack the groups, since some providers give groups only there.
+func (s *Server) addUserInfo(ctx context.Context, provider *oidc.Provider, granted *oauth2.Token, subject string, claims map[string]any) error {
+	wanted := s.settings.OIDC.GroupsClaim
+	if claimAt(claims, wanted) != nil || provider.UserInfoEndpoint() == "" {
+		return nil
+	}
+	info, err := provider.UserInfo(ctx, oauth2.StaticTokenSource(granted))
+	if err != nil {
+		return fmt.Errorf("the ID token has no claim %q, and UserInfo failed: %w", wanted, err)
+	}
+	if info.Subject != subject {
+		return errors.New("UserInfo is of another subject")
+	}
+	return info.Claims(&claims)
 }
 
 // claimAt returns the claim with a name, or else the one at a path such as realm_access.roles.

@@ -30,6 +30,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/modelcontextprotocol/go-sdk/mcp"
+	"golang.org/x/sync/singleflight"
 
 	"reprise.dev/reprise/internal/connlimit"
 	"reprise.dev/reprise/internal/ownuser"
@@ -68,6 +69,8 @@ type Server struct {
 	sessions    sessions
 	toProvider  *http.Client
 	provider    atomic.Pointer[oidc.Provider]
+	sessionKeys sync.Map // by hash, the sessionKey of each browser's session that was used since the start
+	refreshes   singleflight.Group
 }
 
 // Listen opens a server. The caller must go on to Serve.
@@ -131,6 +134,8 @@ func (s *Server) Serve(ctx context.Context) error {
 			return context.WithValue(ctx, ownUserKey{}, sync.OnceValue(func() bool { return ownuser.Holds(conn) }))
 		},
 	}
+	stopRefreshing := s.keepRefreshing(ctx)
+	defer stopRefreshing()
 	ended := make(chan error, 1)
 	go func() {
 		listener := connlimit.New(s.listener, maxConnections)
@@ -211,7 +216,7 @@ func (s *Server) caller(r *http.Request) (access.Person, error) {
 		}
 		return access.Person{}, answer.Refuse(answer.Unknown, "with no identity provider, this server answers only the user who runs it, and the tokens in its settings")
 	}
-	who, err := s.sessions.find(token)
+	who, err := s.currentSession(token)
 	if errors.Is(err, os.ErrNotExist) {
 		err = answer.Refuse(answer.Unknown, "you are not signed in, or no longer; open %s, or run: reprise login %[1]s", s.url)
 	}

@@ -167,7 +167,7 @@ func TestASessionHasItsGroupsRightsUntilItEnds(t *testing.T) {
 		t.Errorf("a token that makes another gets %d", status)
 	}
 	send(c, "POST", s.url+"/api/sign_out")
-	expired := must.Get(s.sessions.begin(session{Name: "d", Expires: time.Now()}))
+	expired := must.Get(s.sessions.begin(session{Name: "d", Expires: time.Now()}, nil))
 	if got := who(c, s) + who(c, s, bearer...) + who(c, s, "Authorization", "Bearer "+expired); got != "401401401" {
 		t.Errorf("sessions that have ended get %s", got)
 	}

@@ -49,8 +49,7 @@ func (s *Server) clearCookie(w http.ResponseWriter, name string) {
 	http.SetCookie(w, s.cookie(name, "", -time.Second))
 }
 
-// discover returns the provider, and a context in which to call it. It is not asked until someone signs in, so sessions and
-// tokens work while it is down.
+// discover returns the provider, and a context in which to call it. It is not asked at the start, so the server starts while it is down.
 func (s *Server) discover(ctx context.Context) (context.Context, *oidc.Provider, *oauth2.Config, error) {
 	o := s.settings.OIDC
 	ctx = oidc.ClientContext(ctx, s.toProvider)
@@ -128,18 +127,19 @@ func (s *Server) finishSignIn(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	s.clearCookie(w, name)
-	who, err := s.identify(r, attempt)
+	who, granted, err := s.identify(r, attempt)
 	if err != nil {
 		s.log.Warn("a sign-in failed", "error", fmt.Sprintf("%.500s", err))
 		http.Error(w, "The identity provider did not sign you in, and the server's log says why.", http.StatusUnauthorized)
 		return
 	}
 	who.Expires = time.Now().Add(s.settings.SessionLength)
-	token, err := s.renewSession(s.cookieOf(r, "session"), who)
+	token, err := s.renewSession(s.cookieOf(r, "session"), who, granted)
 	if err != nil {
 		s.refuse(w, err)
 		return
 	}
+	s.sessionKeys.Store(hashOf(token), keyOf(token))
 	http.SetCookie(w, s.cookie("session", token, s.settings.SessionLength))
 	then, err := url.ParseRequestURI(attempt.Get("then"))
 	if err != nil || !pagePath.MatchString(then.Path) {
@@ -149,7 +149,7 @@ func (s *Server) finishSignIn(w http.ResponseWriter, r *http.Request) {
 }
 
 // renewSession leaves a browser with one session, so that signing out ends every token that was made there.
-func (s *Server) renewSession(token string, who session) (string, error) {
+func (s *Server) renewSession(token string, who session, granted grant) (string, error) {
 	old, err := s.sessions.find(token)
 	switch {
 	case err != nil || old.Parent != "":
@@ -157,20 +157,20 @@ func (s *Server) renewSession(token string, who session) (string, error) {
 		if err := s.service.Audit(s.personOf(who), "sign_in"); err != nil {
 			return "", err
 		}
-		return token, s.sessions.put(token, who)
+		return token, s.sessions.put(token, who, granted)
 	default:
 		if err := s.sessions.end(token); err != nil {
 			return "", err
 		}
 	}
-	return s.beginSession(who, "sign_in")
+	return s.beginSession(who, granted, "sign_in")
 }
 
-func (s *Server) beginSession(who session, what string) (string, error) {
+func (s *Server) beginSession(who session, secret any, what string) (string, error) {
 	if err := s.service.Audit(s.personOf(who), what); err != nil {
 		return "", err
 	}
-	return s.sessions.begin(who)
+	return s.sessions.begin(who, secret)
 }
 
 func (s *Server) personOf(who session) access.Person {
@@ -180,13 +180,13 @@ func (s *Server) personOf(who session) access.Person {
 // makeToken gives someone who has signed in a token for their command line and their agents.
 func (s *Server) makeToken(w http.ResponseWriter, r *http.Request) {
 	parent := s.cookieOf(r, "session")
-	who, err := s.sessions.find(parent)
+	who, err := s.currentSession(parent)
 	if err != nil || who.Parent != "" {
 		s.refuse(w, answer.Refuse(answer.Unknown, "a token is made on the page, by someone who has signed in"))
 		return
 	}
 	who.Parent = hashOf(parent)
-	token, err := s.beginSession(who, "token")
+	token, err := s.beginSession(who, keyOf(parent), "token")
 	if err != nil {
 		s.refuse(w, err)
 		return
