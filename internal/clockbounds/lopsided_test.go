@@ -5,6 +5,13 @@ import "testing"
 // The link takes 40 ms one way and 1 ms the other, and its exchanges read the same as if it were the other way round.
 // So no estimate is right for both. An event is marked as uncertain until a watermark proves its place.
 func TestACauseThatIsFasterThanTheExchangesIsNeverProvedToFollowItsEffect(t *testing.T) {
+	if misplacedCauses(t) == 0 {
+		t.Error("no cause is misplaced, so the watermarks were not put to the test")
+	}
+}
+
+// misplacedCauses counts those that are estimated to follow their effects. It fails if a watermark says so too.
+func misplacedCauses(t *testing.T) int {
 	const takes = 2000
 	f := newFleet(1, 0)
 	f.delays = [3][3]int64{{60, 40_000, 40_000}, {1000, 60, 1000}, {1000, 1000, 60}}
@@ -24,7 +31,8 @@ func TestACauseThatIsFasterThanTheExchangesIsNeverProvedToFollowItsEffect(t *tes
 			}
 		}
 	}
-	if misplaced == 0 || watermarks.Latest(began+8*second) > began+9*second {
+	if watermarks.Latest(began+8*second) > began+9*second {
 		t.Errorf("%d causes are misplaced, and the watermarks are %v", misplaced, watermarks)
 	}
+	return misplaced
 }
