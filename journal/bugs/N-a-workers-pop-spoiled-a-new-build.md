@@ -8,7 +8,7 @@ State: fixed
 
 - A worker is usually waiting at its checkpoint. The copy lacked that request, and gave its job to another worker.
 - An idle Redis looks for timeouts ten times a second, and first serves the write that wakes it. So a pop of 1 s got a job after 1.006 s, when the copy's had run out.
-- A pop that the copy answered at once counted as a sample of the server's latency.
+- A pop counted as a sample of the latency to the server, if the copy answered it at once or the worker made no other request.
 
 **Fix.** The waiting request is inferred from its answer and the process's later pops, and is rehearsed like any other. It is not known when it would have run out, so any other answer to it is a guess. A pop waits as long as its twin did, up to 110 ms beyond its timeout. No blocking command is a sample.
 **Tried,** on paper. A made-up connection that only takes the job would leave the worker its recorded answer, even if the push is delayed. Keeping the command in the shim's preamble would be exact, at the cost of a copy of each pop, live.

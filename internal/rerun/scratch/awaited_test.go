@@ -47,15 +47,19 @@ func TestAPopThatWaitsAtACheckpointIsInferred(t *testing.T) {
 func TestAPopMayBeServedALittleAfterItsTimeout(t *testing.T) {
 	needs.Programs(t)
 	pop, push := command{"blpop jobs 1", poppedJob, 200, 200}, command{"rpush jobs a", ":1", 1240, 1240}
+	next := command{"blpop jobs 1", "*-1", 700, 700} // of another worker
 	sentAt := func(c command, ms int64) *engine.Request {
 		r := c.sentAt(ms)
+		if c == next {
+			r.Answered, r.Finished = 1750_000, 1750_000
+		}
 		if c == pop {
 			r.Answered, r.Finished = push.was*1000+300, push.was*1000+300
 		}
 		return r
 	}
-	commands := []command{{"del jobs", ":0", 150, 150}, pop, push, {"llen jobs", ":0", 1300, 1500}}
-	if answers, guesses := rerunOn(t, new(redis.Engine), sentAt, commands); guesses != "" || !strings.HasSuffix(answers, ":0") {
+	commands := []command{{"del jobs", ":0", 150, 150}, pop, next, push, {"llen jobs", ":0", 1900, 2100}}
+	if answers, guesses := rerunOn(t, new(redis.Engine), sentAt, commands); guesses != "" || !strings.Contains(answers, "jobs $1 a") {
 		t.Errorf("the answers are %q, and the guesses %q", answers, guesses)
 	}
 }

@@ -87,7 +87,7 @@ func (s *session) judgeOrder(r *engine.Request, a *engine.Answer) error {
 	case len(rows) == 0 || m.dumped == engine.Dating{}:
 		return nil
 	case isSortable && (q.isLimited || q.isSorted && len(rows) > 1):
-	case d.statements == 1 && len(r.Subjects) > 0 && !intersects(d.words, []string{"order", "insert"}):
+	case d.statements == 1 && len(r.Subjects) > 0 && !intersects(outermost(d.words), []string{"order", "insert"}) && !m.catalog.sortsUniquely(d.words, d.words):
 		slices.Reverse(rows)
 		offerOrder(a, rows)
 		return nil

@@ -19,17 +19,65 @@ func (m *image) doubtPick(r *engine.Request, answer []byte) *engine.Doubt {
 		return nil
 	}
 	picksInside := func(words []string) bool { // those of a view or a function are in no order
-		return slices.IsSorted(words) && slices.Contains(words, "limit") && !slices.Contains(words, "order")
+		return slices.IsSorted(words) && (slices.Contains(words, "limit") || intersects(words, goByOrder)) && !slices.Contains(words, "order")
 	}
 	rows := len(rowsIn(answer))
 	words := d.words
 	if q, ok := m.asSortable(r); ok { // the session has judged its last limit
 		words = m.catalog.parse(q.body).statements[0]
 	}
-	if !m.catalog.picksRows(words, rows) && (d.statements == 1 || !m.catalog.picksRows(wordsIn(r), -1)) && !m.catalog.involves(d.words, len(r.Changes) > 0, picksInside) {
+	isEmpty := rows == 0 && len(r.Changes) == 0
+	if (isEmpty || !m.catalog.dependsOnOrder(wordsIn(r))) && !m.catalog.picksRows(words, rows) && (d.statements == 1 || !m.catalog.picksRows(wordsIn(r), -1)) && !m.catalog.involves(d.words, len(r.Changes) > 0, picksInside) {
 		return nil
 	}
 	return &engine.Doubt{Why: picksByPlace, Remedy: "use a base backup"}
+}
+
+// goByOrder are the aggregates and the window functions whose values depend on the order of their rows.
+var goByOrder = strings.Fields(`array_agg string_agg json_agg jsonb_agg json_arrayagg json_object_agg json_objectagg xmlagg any_value
+	row_number ntile lag lead first_value last_value nth_value`)
+
+// dependsOnOrder reports whether some words call one of those, or have DISTINCT ON, with no order that tells the rows apart.
+func (c *catalog) dependsOnOrder(words []string) bool {
+	for i, word := range words[:max(len(words)-1, 0)] {
+		var scope []string
+		switch {
+		case word == "distinct" && words[i+1] == "on":
+			scope = outermost(words[i:closing(words, i)])
+		case slices.Contains(goByOrder, word) && words[i+1] == "(":
+			end := closing(words, i+2)
+			if end+2 < len(words) && words[end+1] == "over" {
+				end = closing(words, end+3)
+			}
+			scope = words[i:end]
+		default:
+			continue
+		}
+		if !c.sortsUniquely(scope, words) {
+			return true
+		}
+	}
+	return false
+}
+
+// closing returns where the brackets end that some word is in, or the number of words.
+func closing(words []string, at int) int {
+	for depth := 0; at < len(words); at++ {
+		if words[at] == "(" {
+			depth++
+		} else if words[at] == ")" && depth == 0 {
+			return at
+		} else if words[at] == ")" {
+			depth--
+		}
+	}
+	return len(words)
+}
+
+// sortsUniquely reports whether a part of a query has an ORDER BY with a unique column of one of the query's tables.
+func (c *catalog) sortsUniquely(part, query []string) bool {
+	at := slices.Index(part, "order")
+	return at >= 0 && slices.ContainsFunc(part[at:closing(part, at)], func(word string) bool { return intersects(c.unique[word], query) })
 }
 
 // onlyAsksForOne reports whether the query that begins at some word asks only whether there is a row.
@@ -45,7 +93,7 @@ func (c *catalog) picksRows(words []string, rows int) bool {
 		}
 		from, isSorted := queryBefore(words, i)
 		if query := words[from:i]; isSorted { // rows may tie, unless it is by an id
-			isSorted = slices.ContainsFunc(query[slices.Index(query, "order"):], func(word string) bool { return intersects(c.unique[word], query) })
+			isSorted = c.sortsUniquely(query, query)
 		}
 		most, err := strconv.Atoi(words[min(i+1, len(words)-1)])
 		hasAll := from == 0 && words[0] == "select" && !slices.Contains(words, "offset") && (rows == 0 || err == nil && 0 < rows && rows < most)
