@@ -48,7 +48,7 @@ func (e *experiment) controls() []control {
 	if e.report.Varies || e.report.VariesByWork {
 		c := control{change: e.change, shows: shows, remedy: "record the client or the proxy too, or apply the change live"}
 		c.change.Alternative, c.isByChance = true, !e.report.Varies
-		c.change.Label = "the same change, if outside clients do not wait for their connections, proxies pick other replicas, queries take as long as on the copy, early ones are not kept back, unsorted rows come in another order, and a time zone that was never read is not UTC"
+		c.change.Label = "the same change, if outside clients do not wait for their connections, proxies pick other replicas, their pauses begin sooner, queries take as long as on the copy, early ones are not kept back, unsorted rows come in another order, and a time zone that was never read is not UTC"
 		for _, g := range e.report.Guesses {
 			if g.Varied && !g.IsChosen && (c.guess == nil || g.Time.Before(c.guess.Time)) {
 				c.guess = &g.Doubt

@@ -108,9 +108,10 @@ type balancing struct {
 	abandoned map[clientRoute]int
 	shapes    map[string]bool // of the requests of HTTP/1 that the model has passed on
 	// storyLeft counts, by route, the story's recorded requests that the rerun has yet to make.
-	storyLeft map[string]int
-	sawStory  map[string]bool   // by server
-	turns     map[string][]turn // by service
+	storyLeft   map[string]int
+	sawStory    map[string]bool   // by server
+	turns       map[string][]turn // by service
+	firstUnmade map[string]int    // among those
 }
 
 type clientRoute struct {
@@ -119,7 +120,7 @@ type clientRoute struct {
 }
 
 func newBalancing() balancing {
-	return balancing{map[string]bool{}, map[clientRoute]int{}, map[string]bool{}, map[string]int{}, map[string]bool{}, map[string][]turn{}}
+	return balancing{map[string]bool{}, map[clientRoute]int{}, map[string]bool{}, map[string]int{}, map[string]bool{}, map[string][]turn{}, map[string]int{}}
 }
 
 func (w *World) holdsStory(b []byte) bool { return w.Story != "" && bytes.Contains(b, []byte(w.Story)) }

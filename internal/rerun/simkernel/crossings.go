@@ -2,14 +2,14 @@ package simkernel
 
 import (
 	"cmp"
-	"slices"
 
 	"reprise.dev/reprise/internal/rerun/baseline"
 )
 
 // A message that the model passes through a proxy takes as long as the recorded one that it is like. But that one may have been held up
 // by a pause of the proxy's or of its reader's, which belongs to a time and not to a message.
-// Invariant: a message that has moved is held up only by the holds of its new time. It is a guess if a long one may have begun by then.
+// Invariant: a message that has moved is held up only by the holds of its new time. If one may have begun by then, a control
+// has it held, and a long one is a guess.
 
 // shortestHold is by how much a trip must exceed the quickest on its way to count as held up, in µs. A shorter move changes nothing.
 const shortestHold = 20_000
@@ -25,6 +25,7 @@ type crossings struct {
 	quickest map[route]int64
 	// These are by reader. A hold begins as a message is sent that no later one passes. An outage is a long one, from when it may have begun.
 	holds, outages map[string][]cut
+	earlierHolds   map[string][]cut // those of 0.1 s or more, likewise from when each may have begun
 }
 
 func crossingOf(from, to *baseline.Opening, sent, arrived int64) crossing {
@@ -71,7 +72,7 @@ func (x *proxy) findCrossings() {
 }
 
 func crossingsOf(all []crossing) crossings {
-	c := crossings{map[route]int64{}, map[string][]cut{}, map[string][]cut{}}
+	c := crossings{map[route]int64{}, map[string][]cut{}, map[string][]cut{}, map[string][]cut{}}
 	for _, t := range all {
 		c.quickest[t.route] = min(cmp.Or(c.quickest[t.route], t.Latency), t.Latency)
 	}
@@ -81,43 +82,65 @@ func crossingsOf(all []crossing) crossings {
 	}
 	for reader, trips := range waits {
 		c.outages[reader] = cutsOf(trips) // which sorts them
+		var lastPassed int64
 		for i, held := range trips {
-			if held.Latency >= shortestHold && !isOvertaken(held, trips[i+1:], shortestHold/2) {
+			if held.Latency < shortestHold {
+				lastPassed = held.Sent
+			} else if !isOvertaken(held, trips[i+1:], shortestHold/2) {
 				c.holds[reader] = append(c.holds[reader], cut{held.Sent, held.Sent + held.Latency})
+				if held.Latency >= longWait {
+					c.earlierHolds[reader] = append(c.earlierHolds[reader], cut{lastPassed, held.Sent + held.Latency})
+				}
 			}
 		}
 	}
 	return c
 }
 
-// cross returns how long a message that is sent now takes to a reader, given the recorded one that it is like. It reports whether that is a guess.
-func (c *crossings) cross(like crossing, reader string, now int64) (latency int64, isGuess bool) {
-	quickest := cmp.Or(c.quickest[like.route], like.Latency)
-	arrived := like.Sent + like.Latency
+// A transit is how long a message takes, and how long it would if each hold had begun as early as it may have.
+type transit struct {
+	likely, longest int64
+	isGuess         bool
+}
+
+// cross returns that of a message which is sent now to a reader, given the recorded one that it is like.
+func (c *crossings) cross(like crossing, reader string, now int64) transit {
+	quickest, arrived := cmp.Or(c.quickest[like.route], like.Latency), like.Sent+like.Latency
+	latency := quickest
 	switch {
 	case reader == like.to && max(now-like.Sent, like.Sent-now) < shortestHold:
-		return like.Latency, false
+		return transit{likely: like.Latency, longest: like.Latency}
 	case like.Latency-quickest < shortestHold:
 		latency = like.Latency
 	case reader == like.to && like.Sent <= now && now < arrived:
-		return max(arrived-now, quickest), false
-	default:
-		latency = quickest
+		latency = max(arrived-now, quickest)
+		return transit{likely: latency, longest: latency}
 	}
-	for _, h := range c.holds[reader] {
-		if h.from <= now && now < h.to {
-			latency = max(latency, h.to-now+quickest)
+	after := func(holds []cut, latency int64) int64 {
+		for _, h := range holds {
+			if h.from <= now && now < h.to {
+				latency = max(latency, h.to-now+quickest)
+			}
 		}
+		return latency
 	}
-	mayBeHeld := func(o cut) bool { return o.from < now && now+latency+longWait < o.to }
-	return latency, slices.ContainsFunc(c.outages[reader], mayBeHeld)
+	latency = after(c.holds[reader], latency)
+	return transit{latency, after(c.earlierHolds[reader], latency), after(c.outages[reader], latency) > latency+longWait}
 }
 
-// cross is the same for a client's request or its reply, and lists the guess. It runs between waves.
+// cross returns how long a client's request or its reply takes in this run, and lists what that assumes. It runs between waves.
 func (t *talk) cross(like crossing, reader string, now int64) int64 {
-	latency, isGuess := t.with.proxy.cross(like, reader, now)
-	if isGuess {
-		t.guessAtProxy("it passed a message at its usual speed, though it or its reader may have been paused then, as the recording shows a little later", now)
+	const why = "it passed a message at its usual speed, though it or its reader may have been paused then, as the recording shows a little later"
+	p, takes := t.socket.owner, t.with.proxy.cross(like, reader, now)
+	switch {
+	case takes.isGuess:
+		t.guessAtProxy(why, now)
+	case takes.longest == takes.likely:
+	case p.world.Alternative:
+		return takes.longest
+	default:
+		p.approximate(t.with.address, why)
+		p.varies = true
 	}
-	return latency
+	return takes.likely
 }

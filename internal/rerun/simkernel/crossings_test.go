@@ -14,20 +14,21 @@ func TestAPauseHoldsUpTheMessagesOfItsOwnTime(t *testing.T) {
 	quick, held := trip(100, 1), trip(1000, 401)
 	all := crossingsOf([]crossing{quick, held, trip(3000, 1), trip(5000, 1001)})
 	for name, c := range map[string]struct {
-		like        crossing
-		sent, takes int64
-		isGuess     bool
+		like crossing
+		sent int64
+		want transit
 	}{
-		"as it was":                {held, 1001, 401, false},
-		"later in its pause":       {held, 1300, 101, false},
-		"after that":               {held, 1500, 1, false},
-		"long before that":         {held, 200, 1, false},
-		"into another's pause":     {quick, 1200, 201, false},
-		"into a long one":          {quick, 5500, 501, false},
-		"when that may have begun": {quick, 4000, 1, true},
+		"as it was":                      {held, 1001, transit{401 * ms, 401 * ms, false}},
+		"later in its pause":             {held, 1300, transit{101 * ms, 101 * ms, false}},
+		"after that":                     {held, 1500, transit{ms, ms, false}},
+		"before another has passed":      {held, 50, transit{ms, ms, false}},
+		"when that pause may have begun": {held, 800, transit{ms, 601 * ms, false}},
+		"into another's pause":           {quick, 1200, transit{201 * ms, 201 * ms, false}},
+		"into a long one":                {quick, 5500, transit{501 * ms, 501 * ms, false}},
+		"when that may have begun":       {quick, 4000, transit{ms, 2001 * ms, true}},
 	} {
-		if takes, isGuess := all.cross(c.like, "server", c.sent*ms); takes != c.takes*ms || isGuess != c.isGuess {
-			t.Errorf("a request that is sent %s takes %d µs, and that is a guess: %v", name, takes, isGuess)
+		if got := all.cross(c.like, "server", c.sent*ms); got != c.want {
+			t.Errorf("a request that is sent %s takes %+v", name, got)
 		}
 	}
 }

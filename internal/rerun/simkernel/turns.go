@@ -44,7 +44,7 @@ func (x *proxy) findTurns(processes []*process) {
 }
 
 // hasChangedPlaces reports whether a request that is sent at a time has passed another, by more than a rerun's own error.
-// One of the story has also done so if another has passed it, or is gone. A scoped rerun leaves out all others, and says so.
+// It has also done so if another has passed it, or is gone. A scoped rerun leaves out all others, and says so.
 func (x *proxy) hasChangedPlaces(w *World, r passage, now int64) bool {
 	all := x.turns[serviceAt(r.like)]
 	from, until := min(r.like.sentAt, now), max(r.like.sentAt, now)
@@ -52,9 +52,18 @@ func (x *proxy) hasChangedPlaces(w *World, r passage, now int64) bool {
 	if until-from > w.Tolerance && slices.ContainsFunc(all[first(from):first(until+1)], func(t turn) bool { return t.pick != r.like }) {
 		return true
 	}
-	if !r.isOfStory || w.Scope != nil {
+	if w.Scope != nil {
 		return false
 	}
-	isLate, isEarly := func(t turn) bool { return t.isMade != nil && !*t.isMade }, func(t turn) bool { return t.isMade != nil && *t.isMade }
-	return slices.ContainsFunc(all[:first(from-w.Tolerance)], isLate) || slices.ContainsFunc(all[first(until+w.Tolerance+1):], isEarly)
+	unmade := x.firstUnmade[serviceAt(r.like)]
+	for unmade < len(all) && (all[unmade].isMade == nil || *all[unmade].isMade) {
+		unmade++
+	}
+	x.firstUnmade[serviceAt(r.like)] = unmade
+	later := all[first(until+w.Tolerance+1):]
+	if !r.isOfStory {
+		const near = 256 // turns; every request is asked this
+		later = later[:min(len(later), near)]
+	}
+	return unmade < first(from-w.Tolerance) || slices.ContainsFunc(later, func(t turn) bool { return t.isMade != nil && *t.isMade })
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // A proxy deals requests of two routes in turn. In the rerun one is late, gone, or made twice.
-// Wherever that proxy would now give the story's request to another replica than the model does, a control must try that one.
+// Wherever that proxy would now give a request to another replica than the model does, a control must try that one.
 func TestAProxysPickIsAsRecordedOrIsTried(t *testing.T) {
 	differed := 0
 	for seed := range uint64(300) {
@@ -55,11 +55,11 @@ func TestAProxysPickIsAsRecordedOrIsTried(t *testing.T) {
 			r.used, ps[0].varies, ps[0].choices = true, false, nil
 			like, isOfStory := pick{r.server.Opening, r.sentAt()}, r.hop == story.hop
 			to := client.pickReplica(passage{route: r.route, like: like, picks: picks[r.route], isRecorded: !r.isRetry, isOfStory: isOfStory, isRepeated: r.isRetry}, &abi.Record{Time: r.at})
-			if !isOfStory || to == servers[turn%len(servers)] {
+			if to == servers[turn%len(servers)] {
 				continue
 			}
 			if differed++; !ps[0].varies && len(ps[0].choices) == 0 {
-				t.Fatalf("seed %d: the story's request keeps %s, and no other is tried", seed, nameOf(to))
+				t.Fatalf("seed %d: a request keeps %s, and no other is tried", seed, nameOf(to))
 			}
 		}
 	}
