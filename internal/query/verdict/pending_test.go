@@ -84,6 +84,8 @@ func TestAFailureThatIsNeitherRepeatedNorReportedMayWaitInMemory(t *testing.T) {
 	}{
 		"a timeout is swallowed":   {"2", "2", "main.sweep", []string{""}, true},
 		"so is a 503":              {"2", "2", "main.sweep", []string{"5"}, true},
+		"so is a 408":              {"2", "2", "main.sweep", []string{classOf("408 Request Timeout")}, true},
+		"a 409 is final":           {"2", "2", "main.sweep", []string{classOf("409 Conflict")}, false},
 		"it is reported":           {"2", "5", "main.sweep", []string{""}, false},
 		"it is repeated":           {"2", "2", "main.sweep", []string{"", "2"}, false},
 		"it failed live too":       {"", "2", "main.sweep", []string{""}, false},
@@ -97,8 +99,9 @@ func TestAFailureThatIsNeitherRepeatedNorReportedMayWaitInMemory(t *testing.T) {
 			is.add(order, "POST /post", status, false)
 		}
 		was.timeline.steps[1] = []*step{{process: was.process, time: 1, kind: timer, sleeper: trace.Sleeper{Function: c.loop}}}
-		if o := silenceOf(was, is).mayBeParked(); (o != nil) != c.objects {
-			t.Errorf("%s: the objection is %v", name, o)
+		s := silenceOf(was, is)
+		if o := s.mayBeParked(); (o != nil) != c.objects || len(s.presumed) > 0 != (c.answer == "5") {
+			t.Errorf("%s: the objection is %v, and the conditions are %v", name, o, s.presumed)
 		}
 	}
 }
