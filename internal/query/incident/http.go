@@ -3,6 +3,7 @@ package incident
 import (
 	"bytes"
 	"compress/gzip"
+	"hash/crc32"
 	"maps"
 	"math"
 	"net/http"
@@ -121,14 +122,19 @@ func encodingsOf(text string) (all []string) {
 	return all
 }
 
+func bodySum(text string) uint32 {
+	_, body, _ := strings.Cut(text, "\n\n")
+	return crc32.ChecksumIEEE([]byte(body))
+}
+
 // encode gives the request, as it is about to be sent, the encoding that it had. A body that names a new id is compressed afresh, or else sent plain.
 func (r *Request) encode(m *httpwire.Message) {
 	recorded, _ := parse(r.Text)
 	encodings := encodingsOf(r.Text)
 	switch {
-	case len(r.Encoded) == 0:
+	case len(r.Encoded) == 0 && r.DecodedSum == 0:
 		return
-	case bytes.Equal(m.Body, recorded.Body):
+	case len(r.Encoded) > 0 && bytes.Equal(m.Body, recorded.Body):
 		m.Body = r.Encoded
 	case slices.Equal(encodings, []string{"gzip"}):
 		var b bytes.Buffer

@@ -94,3 +94,18 @@ func TestACompressedRequestIsSentAsItCame(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEditedBodyIsNotKeptOrSentInItsOldEncoding(t *testing.T) {
+	const text = "POST /login\nContent-Encoding: gzip\n\npassword=secret"
+	inc := Incident{
+		Version: version, About: "a", Processes: []Process{{Command: rerun.Command{Name: "desk", Args: []string{"desk"}}}}, Timings: []Timing{{Gaps: 1}},
+		Requests: []Request{{Process: "desk", Text: strings.Replace(text, "secret", "hidden", 1), Encoded: []byte("old"), DecodedSum: bodySum(text)}},
+	}
+	if err := inc.check(); err == nil || !strings.Contains(err.Error(), "encoded_body") {
+		t.Errorf("with the old bytes left in, the error is %v", err)
+	}
+	inc.Requests[0].Encoded = nil
+	if sent, _ := httpwire.ParseRequest(inc.words(0, nil)); !strings.HasPrefix(string(sent.Body), "\x1f\x8b") {
+		t.Errorf("without them it sends %q", sent.Body)
+	}
+}

@@ -208,6 +208,9 @@ func (rec *recording) requestOf(m *inspect.Message) (Request, error) {
 	if _, ok := parse(r.Text); !ok || isGRPC(*m.Method) {
 		return r, fmt.Errorf("%s came to %s from the outside, and only requests of HTTP can be kept; record its client too", *m.Method, m.Process)
 	}
+	if len(r.Encoded) > 0 {
+		r.DecodedSum = bodySum(r.Text)
+	}
 	if reply := rec.replyTo(m); reply != nil {
 		r.Answered, r.Reply = reply.Record.Time, *reply.Body
 	}

@@ -77,9 +77,8 @@ func (s *silence) stillPending() *objection {
 	return nil
 }
 
-// mayBeParked objects to a call of the story that has failed only in the rerun, and that its caller has neither made again nor reported.
+// mayBeParked objects to a call of the story that has failed only in the rerun, and that its caller has not made again. It may have reported the failure, and kept it too.
 // No note shows a retry that waits in a slice or a map. But only a loop of the service's own can take it from there.
-// A caller that has reported the failure seldom keeps it too, so that is only a condition of the verdict.
 func (s *silence) mayBeParked() *objection {
 	type attempt struct{ service, method string }
 	// failures returns the calls whose last attempt has failed.
@@ -105,13 +104,9 @@ func (s *silence) mayBeParked() *objection {
 		}
 		name := c.request.process.Name
 		isOwn := func(loop trace.Sleeper) bool { return !trace.IsLibrarys(loop.Function) }
-		switch served := c.request.start().call; {
-		case !slices.ContainsFunc(slices.Concat(s.was.sleepers(name, 0, never), s.is.sleepers(name, 0, never)), isOwn):
-		case served != nil && served.serves && s.changed.hasFailed(served):
-			s.presumed = append(s.presumed, fmt.Sprintf("no timer of %s tries again the %s whose failure it reported", name, c.method))
-		default:
+		if slices.ContainsFunc(slices.Concat(s.was.sleepers(name, 0, never), s.is.sleepers(name, 0, never)), isOwn) {
 			return &objection{
-				why: fmt.Sprintf("The story may not have finished: %s neither repeats nor reports its %s, which has failed (%v), and has a timer that may yet try it again",
+				why: fmt.Sprintf("The story may not have finished: %s does not repeat its %s, which has failed (%v), and has a timer that may yet try it again",
 					name, c.method, c.request.id()),
 				remedy: s.longerRun() + "; if it never tries again, apply the change live",
 			}

@@ -76,7 +76,7 @@ func silenceOf(was, is story) *silence {
 	return &silence{experiment: &experiment{Predicate: Predicate{About: "SHP-1"}, recorded: was.run, changed: is.run, was: was.timeline, is: is.timeline}}
 }
 
-func TestAFailureThatIsNeitherRepeatedNorReportedMayWaitInMemory(t *testing.T) {
+func TestAFailureThatIsNotRepeatedMayWaitInMemory(t *testing.T) {
 	for name, c := range map[string]struct {
 		recorded, answer, loop string
 		attempts               []string
@@ -85,8 +85,9 @@ func TestAFailureThatIsNeitherRepeatedNorReportedMayWaitInMemory(t *testing.T) {
 		"a timeout is swallowed":   {"2", "2", "main.sweep", []string{""}, true},
 		"so is a 503":              {"2", "2", "main.sweep", []string{"5"}, true},
 		"so is a 408":              {"2", "2", "main.sweep", []string{classOf("408 Request Timeout")}, true},
+		"so is an error of gRPC":   {"2", "2", "main.sweep", []string{classOf("Unavailable: no upstream")}, true},
 		"a 409 is final":           {"2", "2", "main.sweep", []string{classOf("409 Conflict")}, false},
-		"it is reported":           {"2", "5", "main.sweep", []string{""}, false},
+		"it is reported":           {"2", "5", "main.sweep", []string{""}, true},
 		"it is repeated":           {"2", "2", "main.sweep", []string{"", "2"}, false},
 		"it failed live too":       {"", "2", "main.sweep", []string{""}, false},
 		"only a library has loops": {"2", "2", "database/sql.(*DB).connectionCleaner", []string{""}, false},
@@ -99,9 +100,8 @@ func TestAFailureThatIsNeitherRepeatedNorReportedMayWaitInMemory(t *testing.T) {
 			is.add(order, "POST /post", status, false)
 		}
 		was.timeline.steps[1] = []*step{{process: was.process, time: 1, kind: timer, sleeper: trace.Sleeper{Function: c.loop}}}
-		s := silenceOf(was, is)
-		if o := s.mayBeParked(); (o != nil) != c.objects || len(s.presumed) > 0 != (c.answer == "5") {
-			t.Errorf("%s: the objection is %v, and the conditions are %v", name, o, s.presumed)
+		if o := silenceOf(was, is).mayBeParked(); (o != nil) != c.objects {
+			t.Errorf("%s: the objection is %v", name, o)
 		}
 	}
 }

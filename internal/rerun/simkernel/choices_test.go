@@ -122,6 +122,7 @@ func TestARequestKeepsItsReplicaOnlyWhileItKeepsItsTurn(t *testing.T) {
 	for name, c := range map[string]struct {
 		sentAt, otherAt             int64
 		isMade, isOutside, isVaried bool
+		method                      string
 	}{
 		"before the other":            {sentAt: 100, otherAt: 200},
 		"after it":                    {sentAt: 100, otherAt: 50, isMade: true},
@@ -130,6 +131,7 @@ func TestARequestKeepsItsReplicaOnlyWhileItKeepsItsTurn(t *testing.T) {
 		"passed by it":                {sentAt: 100, otherAt: 200, isMade: true, isVaried: true},
 		"while it is late":            {sentAt: 100, otherAt: 50, isVaried: true},
 		"passing an outside client's": {sentAt: 300, otherAt: 200, isOutside: true, isVaried: true},
+		"passing a check of health":   {sentAt: 300, otherAt: 200, isOutside: true, method: "GET /healthz"},
 		"after such a one":            {sentAt: 100, otherAt: 50, isOutside: true},
 		"just beside it":              {sentAt: 100, otherAt: 99},
 	} {
@@ -144,7 +146,7 @@ func TestARequestKeepsItsReplicaOnlyWhileItKeepsItsTurn(t *testing.T) {
 		}
 		if c.isOutside {
 			x.hops = slices.DeleteFunc(x.hops, func(h *hop) bool { return h.server.Opening == other })
-			other.Requests = []baseline.Request{{Time: c.otherAt * ms}}
+			other.Requests = []baseline.Request{{Time: c.otherAt * ms, Method: c.method}}
 		}
 		x.findTurns(ps)
 		x.hops, x.storyLeft[""] = nil, 1

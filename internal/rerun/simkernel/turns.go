@@ -2,6 +2,7 @@ package simkernel
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 	"sort"
 )
@@ -14,6 +15,9 @@ type turn struct {
 	pick
 	isMade *bool // the rerun has made it too; nil for an outside client's, which keeps its time
 }
+
+// probe matches the methods with which a kubelet, a proxy or a scraper asks one replica about itself. Those take no turn.
+var probe = regexp.MustCompile(`(?i)^(GET|HEAD|OPTIONS) \S*[/_-](health\w*|ready|readyz|readiness|live|livez|liveness|ping|metrics)$|^/grpc\.health\.`)
 
 func serviceAt(p pick) string { return p.server.Life.Process.Service }
 
@@ -32,7 +36,7 @@ func (x *proxy) findTurns(processes []*process) {
 		}
 		for _, o := range p.Openings { // nothing says whether such a client came through the proxy
 			for _, r := range o.Requests {
-				if o.Outside() && !o.Dialled() && r.Sender.Process == 0 {
+				if o.Outside() && !o.Dialled() && r.Sender.Process == 0 && !probe.MatchString(r.Method) {
 					note(pick{o, r.Time}, nil)
 				}
 			}
