@@ -3,7 +3,9 @@ package incident
 import (
 	"bytes"
 	"compress/gzip"
-	"hash/crc32"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/sha256"
 	"maps"
 	"math"
 	"net/http"
@@ -122,20 +124,32 @@ func encodingsOf(text string) (all []string) {
 	return all
 }
 
-func bodySum(text string) uint32 {
-	_, body, _ := strings.Cut(text, "\n\n")
-	return crc32.ChecksumIEEE([]byte(body))
+// lockedBy returns the cipher of a request's Encoded, whose key follows from its plain body. So whoever replaces a password there by
+// hand leaves no copy of the old one that can be read.
+func lockedBy(body []byte) (_ cipher.AEAD, nonce []byte) {
+	key := sha256.Sum256(body)
+	block, _ := aes.NewCipher(key[:]) // the size is right
+	lock, _ := cipher.NewGCM(block)   // and so is that of its blocks
+	return lock, make([]byte, lock.NonceSize())
 }
 
-// encode gives the request, as it is about to be sent, the encoding that it had. A body that names a new id is compressed afresh, or else sent plain.
+func (r *Request) keepEncoded(body []byte) {
+	m, _ := parse(r.Text)
+	lock, nonce := lockedBy(m.Body)
+	r.Encoded = lock.Seal(nil, nonce, body, nil)
+}
+
+// encode gives the request, as it is about to be sent, the encoding that it had. A body that has been edited, or names a new id, is
+// compressed afresh, or else sent plain.
 func (r *Request) encode(m *httpwire.Message) {
-	recorded, _ := parse(r.Text)
-	encodings := encodingsOf(r.Text)
-	switch {
-	case len(r.Encoded) == 0 && r.DecodedSum == 0:
+	if len(r.Encoded) == 0 {
 		return
-	case len(r.Encoded) > 0 && bytes.Equal(m.Body, recorded.Body):
-		m.Body = r.Encoded
+	}
+	lock, nonce := lockedBy(m.Body)
+	encodings := encodingsOf(r.Text)
+	switch recorded, err := lock.Open(nil, nonce, r.Encoded, nil); {
+	case err == nil:
+		m.Body = recorded
 	case slices.Equal(encodings, []string{"gzip"}):
 		var b bytes.Buffer
 		z := gzip.NewWriter(&b)

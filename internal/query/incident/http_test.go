@@ -84,8 +84,9 @@ func TestALaterRequestNamesTheIDThatThisRunMadeUp(t *testing.T) {
 func TestACompressedRequestIsSentAsItCame(t *testing.T) {
 	inc := Incident{Requests: []Request{
 		{Text: "POST /open\n\n", Reply: "200 OK\n\nb111"},
-		{Text: "POST /pay\nContent-Encoding: gzip\nContent-Length: 6\n\nbasket b111", Encoded: []byte("signed")},
+		{Text: "POST /pay\nContent-Encoding: gzip\nContent-Length: 6\n\nbasket b111"},
 	}}
+	inc.Requests[1].keepEncoded([]byte("signed"))
 	for id, body := range map[string]string{"b111": "signed", "b222": "\x1f\x8b"} {
 		reply, _ := parse("200 OK\n\n" + id)
 		sent, ok := httpwire.ParseRequest(inc.words(1, []*httpwire.Message{reply}))
@@ -95,17 +96,12 @@ func TestACompressedRequestIsSentAsItCame(t *testing.T) {
 	}
 }
 
-func TestAnEditedBodyIsNotKeptOrSentInItsOldEncoding(t *testing.T) {
-	const text = "POST /login\nContent-Encoding: gzip\n\npassword=secret"
-	inc := Incident{
-		Version: version, About: "a", Processes: []Process{{Command: rerun.Command{Name: "desk", Args: []string{"desk"}}}}, Timings: []Timing{{Gaps: 1}},
-		Requests: []Request{{Process: "desk", Text: strings.Replace(text, "secret", "hidden", 1), Encoded: []byte("old"), DecodedSum: bodySum(text)}},
-	}
-	if err := inc.check(); err == nil || !strings.Contains(err.Error(), "encoded_body") {
-		t.Errorf("with the old bytes left in, the error is %v", err)
-	}
-	inc.Requests[0].Encoded = nil
-	if sent, _ := httpwire.ParseRequest(inc.words(0, nil)); !strings.HasPrefix(string(sent.Body), "\x1f\x8b") {
-		t.Errorf("without them it sends %q", sent.Body)
+func TestAnEditedBodyLeavesNoCopyOfTheOldOne(t *testing.T) {
+	inc := Incident{Requests: []Request{{Text: "POST /login\nContent-Encoding: gzip\n\npassword=secret"}}}
+	r := &inc.Requests[0]
+	r.keepEncoded([]byte("secret, compressed"))
+	r.Text = strings.Replace(r.Text, "secret", "hidden", 1)
+	if sent, _ := httpwire.ParseRequest(inc.words(0, nil)); strings.Contains(string(r.Encoded), "secret") || !strings.HasPrefix(string(sent.Body), "\x1f\x8b") {
+		t.Errorf("it keeps %q, and sends %q", r.Encoded, sent.Body)
 	}
 }

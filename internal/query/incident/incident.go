@@ -75,10 +75,8 @@ type Request struct {
 	Answered int64  `json:"answered_us,omitempty"`
 	Text     string `json:"request"`
 	Reply    string `json:"reply,omitempty"`
-	// Encoded is its body as it came, if it had a Content-Encoding. Text has that decompressed.
-	// DecodedSum is the checksum of that text, by which an edit is noticed. With no Encoded, the text is compressed afresh.
-	Encoded    []byte `json:"encoded_body,omitempty"`
-	DecodedSum uint32 `json:"decoded_crc32,omitempty"`
+	// Encoded is its body as it came, if it had a Content-Encoding. Text has that decompressed, and is the key to this; see lockedBy.
+	Encoded []byte `json:"encoded_body,omitempty"`
 	// IsExtra says that it is not the story's, but prepares what that needs.
 	IsExtra bool `json:"extra,omitempty"`
 }
@@ -211,9 +209,6 @@ func (inc *Incident) check() error {
 		if _, ok := parse(r.Text); !ok || !names[r.Process] || r.Arrived < inc.Begins || r.Arrived > inc.Until {
 			return fmt.Errorf("the request %.40q is not one of HTTP, to a listed process, during the story", r.Text)
 		}
-		if len(r.Encoded) > 0 && r.DecodedSum != bodySum(r.Text) {
-			return fmt.Errorf("the body of the request %.40q has been edited, and its encoded_body still has the old one; delete that field", r.Text)
-		}
 	}
 	switch {
 	case inc.Symptom == "" || len(inc.Timings) == 0 || !slices.Contains(inc.Services(), inc.Baseline.Raiser):
@@ -261,9 +256,6 @@ func (inc *Incident) describe() {
 	add("the story's requests from the outside (%d), with their headers, bodies and replies", len(inc.Requests)-extras)
 	if extras > 0 {
 		add("other requests that the symptom needs (%d), likewise", extras)
-	}
-	if slices.ContainsFunc(inc.Requests, func(r Request) bool { return len(r.Encoded) > 0 }) {
-		add("a second copy of each compressed request's body, as encoded_body; delete that field if you edit the body")
 	}
 	if len(inc.Calls) > 0 {
 		add("the story's HTTP calls to other servers (%d), with their bodies and replies", len(inc.Calls))

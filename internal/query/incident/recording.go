@@ -204,12 +204,12 @@ func (rec *recording) serversAt(address string) (names []string) {
 
 // requestOf returns a delivered one as a script has it.
 func (rec *recording) requestOf(m *inspect.Message) (Request, error) {
-	r := Request{Process: m.Process, Arrived: m.Record.Time, Text: *m.Body, Encoded: rec.encoded[m.ID], IsExtra: !rec.InStory[m.ID]}
+	r := Request{Process: m.Process, Arrived: m.Record.Time, Text: *m.Body, IsExtra: !rec.InStory[m.ID]}
 	if _, ok := parse(r.Text); !ok || isGRPC(*m.Method) {
 		return r, fmt.Errorf("%s came to %s from the outside, and only requests of HTTP can be kept; record its client too", *m.Method, m.Process)
 	}
-	if len(r.Encoded) > 0 {
-		r.DecodedSum = bodySum(r.Text)
+	if body := rec.encoded[m.ID]; len(body) > 0 {
+		r.keepEncoded(body)
 	}
 	if reply := rec.replyTo(m); reply != nil {
 		r.Answered, r.Reply = reply.Record.Time, *reply.Body

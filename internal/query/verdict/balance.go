@@ -9,8 +9,8 @@ import (
 )
 
 // A request from the outside goes to the replica that got it in the recording. But a proxy in front of the fleet may balance by load.
-// Invariant: that is a guess for a request of the story whose replica is now busier, beside some other, and is not the least busy.
-// It is no guess if the recording has such a request go to a busier replica, since the proxy then goes by something else.
+// Invariant: that is a guess for a request of a method that the story uses, whose replica is now busier, beside some other, and is not the least busy.
+// It is no guess if the recording often has such requests go to a busier replica, since the proxy then goes by something else.
 
 // A load bounds how many requests from the outside each process has under way. The bounds differ by those that are just ending.
 type load struct{ least, most map[string]int }
@@ -38,24 +38,28 @@ func (t *timeline) replicasOf(p *window.Process) (names []string) {
 	return names
 }
 
-// ignoresLoad reports whether a recorded request like c went to a replica that was busier than another.
+// ignoresLoad reports whether recorded requests like one often went to a replica that was busier than another. A few may not have come through the proxy.
 func (t *timeline) ignoresLoad(like *call) bool {
-	const most = 500 // requests to look at
+	const most, few = 500, 2 // requests
 	service, looked := like.request.process.Service, 0
+	replicas := append(t.replicasOf(like.request.process), like.request.process.Name)
+	var toBusier, toIdler int
 	for _, c := range t.calls {
 		p := c.request.process
 		if !c.serves || c.peer != 0 || c.method != like.method || p.Service != service {
 			continue
 		}
 		l := t.loadAt(service, c.began)
-		if l.least[p.Name] > 0 && slices.ContainsFunc(t.replicasOf(p), func(other string) bool { return l.most[other] < l.least[p.Name] }) {
-			return true
+		if slices.ContainsFunc(replicas, func(other string) bool { return l.most[other] < l.least[p.Name] }) {
+			toBusier++
+		} else if slices.ContainsFunc(replicas, func(other string) bool { return l.least[other] > l.most[p.Name] }) {
+			toIdler++
 		}
 		if looked++; looked == most {
 			break
 		}
 	}
-	return false
+	return toBusier > few && 3*toBusier >= toIdler
 }
 
 // balanceGuesses returns one for the first such request of each method. A scoped rerun has other loads throughout, and says so.
@@ -63,10 +67,15 @@ func (e *experiment) balanceGuesses() (all []simkernel.Guess) {
 	if len(e.report.Inbound) == 0 || e.admitted != nil {
 		return nil
 	}
-	isSettled := map[string]bool{}
+	isOpen := map[string]bool{} // by service and method; a rival's request need not hold the story's text
+	for _, c := range e.is.calls {
+		if c.serves && c.peer == 0 && e.concerns(e.changed, c) {
+			isOpen[c.request.process.Service+c.method] = true
+		}
+	}
 	for _, c := range e.is.calls {
 		p := c.request.process
-		if !c.serves || c.peer != 0 || c.began < e.change.At || isSettled[p.Service+c.method] || !e.concerns(e.changed, c) {
+		if !c.serves || c.peer != 0 || c.began < e.change.At || !isOpen[p.Service+c.method] {
 			continue
 		}
 		was, is := e.was.loadAt(p.Service, c.began), e.is.loadAt(p.Service, c.began)
@@ -76,7 +85,7 @@ func (e *experiment) balanceGuesses() (all []simkernel.Guess) {
 		if !slices.ContainsFunc(e.replicasBeside(p), mayGoTo) {
 			continue
 		}
-		if isSettled[p.Service+c.method] = true; e.was.ignoresLoad(c) {
+		if isOpen[p.Service+c.method] = false; e.was.ignoresLoad(c) {
 			continue
 		}
 		d := window.Doubt{

@@ -29,16 +29,19 @@ func TestAProxyInFrontMayBalanceByLoad(t *testing.T) {
 		}
 		return r
 	}
+	inTurn := []stay{{1, 10, 15}, {0, 20, 25}, {1, 30, 35}, {0, 40, 45}, {1, 50, 55}, {0, 60, 65}}
 	for name, c := range map[string]struct {
 		was, is []stay
 		isGuess bool
 	}{
-		"a little later":             {[]stay{{0, 0, 10}}, []stay{{0, 0, 30}}, false},
-		"its replica is still busy":  {[]stay{{0, 0, 10}}, []stay{{0, 0, 900}}, true},
-		"the other is still busy":    {[]stay{{1, 0, 10}}, []stay{{1, 0, 900}}, false},
-		"the other is no longer":     {[]stay{{1, 0, 900}}, []stay{{1, 0, 10}}, true},
-		"it is still the least busy": {[]stay{{1, 0, 900}, {1, 0, 900}}, []stay{{1, 0, 900}, {1, 0, 10}}, false},
-		"the proxy ignores load":     {[]stay{{0, 0, 100}, {0, 50, 60}, {1, 200, 210}}, []stay{{0, 0, 900}, {0, 50, 60}, {1, 200, 210}}, false},
+		"a little later":                  {[]stay{{0, 0, 10}}, []stay{{0, 0, 30}}, false},
+		"its replica is still busy":       {[]stay{{0, 0, 10}}, []stay{{0, 0, 900}}, true},
+		"the other is still busy":         {[]stay{{1, 0, 10}}, []stay{{1, 0, 900}}, false},
+		"the other is no longer":          {[]stay{{1, 0, 900}}, []stay{{1, 0, 10}}, true},
+		"it is still the least busy":      {[]stay{{1, 0, 900}, {1, 0, 900}}, []stay{{1, 0, 900}, {1, 0, 10}}, false},
+		"a rival's replica is still busy": {[]stay{{1, 0, 10}, {1, 300, 310}}, []stay{{1, 0, 400}, {1, 300, 310}}, true},
+		"one request ignores load":        {[]stay{{0, 0, 100}, {0, 50, 60}, {1, 200, 210}}, []stay{{0, 0, 900}, {0, 50, 60}, {1, 200, 210}}, true},
+		"the proxy ignores load":          {append([]stay{{0, 0, 100}}, inTurn...), append([]stay{{0, 0, 900}}, inTurn...), false},
 	} {
 		e := &experiment{Predicate: Predicate{About: "SHP-1"}, recorded: runOf(c.was), changed: runOf(c.is)}
 		e.was, e.is = e.recorded.timeline, e.changed.timeline
