@@ -318,6 +318,9 @@ func LocalFile(name string) (fs.FileInfo, []byte, error) {
 	if !info.Mode().IsRegular() || info.Size() > largest {
 		return nil, nil, errors.New("it is very large, or not a regular file")
 	}
+	if isCredential(name, info) {
+		return nil, nil, errCredential
+	}
 	held, err := os.ReadFile(name)
 	return info, held, err
 }
