@@ -26,23 +26,28 @@ import (
 )
 
 // fetchChunk returns a chunk in plain, followed by some shared bytes.
-var fetchChunk = task.Define("test.fetch", func(ctx context.Context, env *task.Env, names [2]format.Hash) (plain []byte, _ error) {
+var fetchChunk = task.Define("test.fetch", func(ctx context.Context, env *task.Env, names [2]format.Hash) ([]byte, error) {
+	plain, err := plainChunk(ctx, env, names[0])
+	shared, unshared := env.Shared(ctx, names[1])
+	return append(plain, shared...), errors.Join(err, unshared)
+})
+
+func plainChunk(ctx context.Context, env *task.Env, name format.Hash) (plain []byte, _ error) {
 	fleet, err := env.Fleet()
 	if err != nil {
 		return nil, err
 	}
-	p := &window.Process{Process: format.Process{Cluster: "us"}, Executable: names[:1], Segments: []*window.Segment{{}}}
+	p := &window.Process{Process: format.Process{Cluster: "us"}, Executable: []format.Hash{name}, Segments: []*window.Segment{{}}}
 	source, err := fleet.SourceOf(ctx, &window.Manifest{Processes: []*window.Process{p}}, func(int, int, int64) {})
 	if err != nil {
 		return nil, err
 	}
-	err = source(ctx, names[:1], func(_ []format.Hash, chunks [][]byte) error {
+	err = source(ctx, p.Executable, func(_ []format.Hash, chunks [][]byte) error {
 		plain = chunks[0]
 		return nil
 	})
-	shared, unshared := env.Shared(ctx, names[1])
-	return append(plain, shared...), errors.Join(err, unshared)
-})
+	return plain, err
+}
 
 var computed atomic.Int64
 

@@ -8,6 +8,8 @@ State: open
 
 **Cause.** The seal takes the reader's word for a write's stamp ([S8](S8-spool-of-a-clock-that-was-ahead.md)), and a tag is not bound to its request.
 
-**Why it is open.** The seal could ignore a stamp that lies beyond the run which holds that event. But a forger then picks a number and a stamp that agree, and a mistake in that rule would seal effects before their causes. A sure check needs a key for each sender. A repeated tag has the same bytes as a proxy's retry, which must stay linked. These designs were only reasoned about; none was built.
+**Tried.** The seal ignored a stamp that lies beyond the run which holds that event. The test below then passed, but the rule failed both ways. A forged number and stamp that agree with the sender's log still broke its time, from 10 s to 590 s. And `TestDisorderMayEndAfterItsHostsLastReport` failed, with time sealed that must not be. So it was dropped.
+
+**Why it is open.** A sure check needs a key for each sender, which was not built. A repeated tag has the same bytes as a proxy's retry, which must stay linked, so no reader can refuse it.
 
 **Test.** `TestKnownIssueAForgedTagBreaksItsSendersTime` in `internal/seal`.

@@ -28,11 +28,15 @@ func signInMember(t *testing.T) *member {
 	m := &member{t: t, user: &mockoidc.MockUser{Subject: "a", Groups: []string{"oncall", "readers"}}, browser: browser(nil)}
 	m.provider, m.server = withProvider(t)
 	m.signIn()
+	m.makeToken()
+	return m
+}
+
+func (m *member) makeToken() {
 	var made struct{ Token string }
 	_, body := send(m.browser, "POST", m.server.url+"/api/token")
-	must.Do(t, json.Unmarshal([]byte(body), &made))
+	must.Do(m.t, json.Unmarshal([]byte(body), &made))
 	m.token = made.Token
-	return m
 }
 
 func (m *member) signIn() {
@@ -95,6 +99,28 @@ func TestSomeoneWhoLeavesAGroupLosesItsRights(t *testing.T) {
 	m.server.refreshAll(t.Context())
 	m.refuseWith(http.StatusServiceUnavailable, "")
 	m.expect("after joining one while idle", "a [read bodies]")
+}
+
+// signInWithNoRefreshToken signs the member out and in again, while the provider's answers lack one.
+func (m *member) signInWithNoRefreshToken() {
+	m.intercept(func(r *http.Request, usual http.RoundTripper) (*http.Response, error) {
+		response := must.Get(usual.RoundTrip(r))
+		defer response.Body.Close()
+		changed := *response
+		changed.Body = io.NopCloser(strings.NewReader(strings.ReplaceAll(string(must.Get(io.ReadAll(response.Body))), `"refresh_token":`, `"other":`)))
+		return &changed, nil
+	})
+	send(m.browser, "POST", m.server.url+"/api/sign_out")
+	m.signIn()
+	m.makeToken()
+}
+
+func TestWithNoRefreshTokenUserInfoGivesTheGroups(t *testing.T) {
+	m := signInMember(t)
+	m.signInWithNoRefreshToken()
+	m.user.Groups = []string{"readers"}
+	m.age()
+	m.expect("after leaving a group", "a [read]")
 }
 
 func TestSessionsWorkWhileTheProviderFails(t *testing.T) {
