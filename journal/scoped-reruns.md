@@ -105,6 +105,6 @@ At 2,400 processes the scope took in about 200, since a scratch copy was checked
 
 [prepared-stories.md](prepared-stories.md) has what came next.
 
-- **A process's first segment is not shortened,** nor is one that writes to a file.
+- **A segment that opens a file and keeps it open is not shortened.** A process's first [now is](wide-stories.md).
 - A scope follows only the services that the story passed through. Another service's write to the story's rows is seen only by a scratch copy, or with all the traffic.
 - A cure of the story alone [can be undone](bugs/N-story-cure-taken-for-the-fleets.md) by a held-back request that shares only memory with it, or made by a hung one that holds a lock.

@@ -23,4 +23,5 @@ Three of those showed that times can differ by far more than milliseconds. A rea
 | **A state has no mark** | Chosen. It lists nothing, so nothing can be listed later. `step` marks what `Next` and `Back` lead to, from all the logs, which it has fetched for that. |
 
 **Tests.** That one, and `TestOnlyAWalkInTheStoredOrderHasItsMarks`.
-**Left.** A read that no cache supplies brings its sender into a story's window, so [two reruns of one history](../reruns-at-full-size.md) can have other stamps. Ordering the story's segments without such senders would end that, and was not built. `TestKnownIssueAProcessHasOtherStampsWithoutItsPeer` shows the cause.
+**Left.** A read that no cache supplies is [rebuilt](../rebuilding-reads.md), but a sender that has no cache either still comes into a story's window, so [two reruns of one history](../reruns-at-full-size.md) can have other stamps.
+The story's logs could be ordered alone, and joined with the images and frames of the larger window. But a window is cut after it is ordered, so the two end at different events, and the larger may lack the last reads of the other. That was not built. `TestKnownIssueAProcessHasOtherStampsWithoutItsPeer` shows the cause.

@@ -5,10 +5,14 @@ package verdict
 import (
 	"testing"
 
+	"reprise.dev/reprise/internal/must"
+	"reprise.dev/reprise/internal/query/inspect"
+	"reprise.dev/reprise/internal/rerun"
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/rerun/simkernel"
 	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
+	"reprise.dev/reprise/internal/window/windowtest"
 )
 
 // SD3-a-sleeping-retry-was-absent: the order's call fails and is put in a slice. The sweep's period is longer than the window.
@@ -32,5 +36,19 @@ func TestKnownIssueABystandersStallStaysWhenItsWorkMoves(t *testing.T) {
 	e.report.Standstills = []simkernel.Standstill{{Stall: baseline.Stall{From: e.change.At, To: e.change.At + 290_000}, Departure: left}}
 	if o, err := e.objection(Absent); err == nil && o == nil {
 		t.Error("the story is served on time, though that work would now hold it up")
+	}
+}
+
+// KB66, in journal/profile-verdicts.md: a bystander has called the ledger once, and sends it nothing after its guess in either run.
+func TestKnownIssueABystandersGuessReachesAllThatItEverCalled(t *testing.T) {
+	b := windowtest.New(t)
+	bystander, ledger := b.Start("bystander", 1), b.Start("ledger", 1)
+	began := b.Now
+	ledger.Add(abi.Record{Kind: abi.Deliver, Op: abi.OpDeliver, FD: 5, Flags: abi.Tagged, Peer: uint64(bystander.ID), Stream: 1 << 32, Data: []byte("/Post")})
+	e := &experiment{recorded: newRun(inspect.New(b.Window()), began), report: &rerun.Report{Outcome: new(simkernel.Outcome)}}
+	line := must.Get(e.recorded.readTimeline())
+	e.changed, e.was, e.is = e.recorded, line, line
+	if e.reaches(simkernel.Guess{Doubt: window.Doubt{Process: "bystander", Time: window.Time(began + 100_000)}}, map[string]bool{"ledger": true}, never) {
+		t.Error("the guess spoils a verdict about the ledger")
 	}
 }
