@@ -23,8 +23,9 @@ On the production profile at 300 processes, with a health check each second, a s
 | Another call with no twin, if its work passed through a process of the story | An outbox may carry a count, and no id. A delay moves that call to another tick. |
 | A call whose time, address or headers are not its twin's, unless the placebo makes just that call | The change may have caused a failover. |
 | A call that had its twin's answer, if background work had by then sent that target something else, or less | A poller would hear what an outbox has not yet delivered. |
+| The same, if that target had called a running process while it was awaited, or had polled one of the story's | A deep check of health answers from a process that the change has reached ([TK9](bugs/TK9-deep-health-check-keeps-its-recorded-answer.md)). To count every call of the target's would count all the ordinary traffic. |
 
-A process that was taken in only for a timer does not widen the scope by its own timers, unless the last rule applies. So a scope is at most the story's processes and what their own timers reach.
+A process that was taken in only for a timer does not widen the scope by its own timers, unless one of the last two rules applies. So a scope is at most the story's processes and what their own timers reach.
 
 **Holding back requests changes the timers' calls too.** The first case that was tried shares one counter between its timer and its handlers, to pick a peer, so the timer picks another. In a starved recording, health checks were 21 to 200 ms from their twins.
 
@@ -38,7 +39,7 @@ A process that was taken in only for a timer does not widen the scope by its own
 
 ## What is still taken on trust
 
-Deadlines, and the ids of traces and requests, are not compared. A probe of `explain` has no placebo, so only its cause's own verdict checks a varied call. A story that passes three outboxes with no id in any of them, and is then polled for, gets a recorded answer that may be stale. The verdict is for the story alone in any case, and is never confirmed.
+Deadlines, and the ids of traces and requests, are not compared. A probe of `explain` has no placebo, so only its cause's own verdict checks a varied call. A story that passes three outboxes with no id in any of them, and is then polled for, gets a recorded answer that may be stale. So does a check whose server asks the story's process only through a third that does not run. The verdict is for the story alone in any case, and is never confirmed.
 
 ## Figures
 

@@ -16,3 +16,4 @@ A story is held against the free memory before it is fetched or widened, and rer
 **Cost.** A story's rerun no longer has what a process was told as it started, just as in any later epoch.
 
 **Left.** A wider scope is prepared anew, and all the requests of a story's own clients are rehearsed. A confirmation that fits on no worker is refused at once, and is not divided.
+`TestKnownIssueACheckOfHealthUnderTLSHasNoRecordedAnswer` shows the commonest cause of a widening.

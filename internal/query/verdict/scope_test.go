@@ -97,3 +97,36 @@ func TestACallThatTheChangeHasVariedNeedsItsTarget(t *testing.T) {
 		}
 	}
 }
+
+// A timer polls the depot from 500 to 510 ms, and again at 900. The depot does not run, and calls the pricer, which does.
+func TestARecordedAnswerIsOutdatedIfItsServerHadAskedTheStorysProcess(t *testing.T) {
+	const ms, depot = 1000, 7
+	for name, c := range map[string]struct {
+		calls    map[int64]string
+		outdated bool
+	}{
+		"in order to answer":       {map[int64]string{505: "once"}, true},
+		"by a poll of its own":     {map[int64]string{200: "health", 700: "health"}, true},
+		"for ordinary requests":    {map[int64]string{200: "order-1", 700: "order-2"}, false},
+		"only before the change":   {map[int64]string{10: "health", 20: "health"}, false},
+		"only after its last word": {map[int64]string{950: "health", 960: "health"}, false},
+	} {
+		p, requests := &window.Process{Process: format.Process{ID: 1}}, map[format.EventID]string{}
+		recorded := newWorkSet(&run{timeline: new(timeline)})
+		add := func(at int64, made *call) {
+			made.request, made.peer = &step{process: p, seq: uint64(at), time: at * ms, call: made}, depot
+			recorded.calls = append(recorded.calls, made)
+			recorded.chains.Store(made.request.owner(), []*step{{process: p, kind: timer}})
+		}
+		add(500, &call{answered: 510 * ms})
+		for at, words := range c.calls {
+			add(at, &call{serves: true})
+			requests[p.Event(uint64(at))] = words
+		}
+		s := &callSorter{involved: map[format.ProcessID]bool{p.ID: true}, answered: map[format.ProcessID]int64{depot: 900 * ms}, strayed: map[format.ProcessID]int64{}}
+		err := s.noteDependents(recorded, requests, 100*ms)
+		if since, ok := s.strayed[depot]; (ok && since < s.answered[depot]) != c.outdated || err != nil {
+			t.Errorf("%s: its answers are in doubt from %v (%v)", name, s.strayed, err)
+		}
+	}
+}

@@ -14,7 +14,8 @@ import (
 //   - one that comes of the story, or of a timer that passes its text on, as an outbox does;
 //   - one of other background work that passes through a process of the story, unless it got its recorded answer;
 //   - one of those whose time, address or headers are not the recorded ones, unless they are the same with no change at all;
-//   - one of those that got its recorded answer from a process which background work had by then sent something else, or less.
+//   - one of those that got its recorded answer from a process which background work had by then sent something else, or less;
+//     or from one that had itself asked a running process, in order to answer or by a poll, as a deep check of health does.
 //
 // So a scope has at most the story's processes and what their own timers reach.
 
@@ -102,6 +103,37 @@ func (s *callSorter) stray(to format.ProcessID, at int64) {
 	if earlier, ok := s.strayed[to]; !ok || at < earlier {
 		s.strayed[to] = at
 	}
+}
+
+// noteDependents takes the recorded calls that came from processes whose answers matter. Those may have had other replies by now.
+// A busy process also gets those of ordinary requests, which are held back. So a call counts only if it is a poll of one of the
+// story's processes, or came while background work awaited its caller.
+func (s *callSorter) noteDependents(recorded *workSet, requests map[format.EventID]string, change int64) error {
+	words := func(c *call) [2]string { return [2]string{c.method, requests[c.request.id()]} }
+	said, awaited := map[[2]string]int{}, map[format.ProcessID][]*call{}
+	for _, c := range recorded.calls {
+		if c.serves {
+			said[words(c)]++
+		} else if c.answered >= change && s.answered[c.peer] != 0 {
+			if harmless, err := recorded.isOfAnotherRequest(c.request); err != nil {
+				return err
+			} else if !harmless {
+				awaited[c.peer] = append(awaited[c.peer], c)
+			}
+		}
+	}
+	for _, c := range recorded.calls {
+		at := c.request.time
+		if !c.serves || at < change || s.answered[c.peer] == 0 {
+			continue
+		}
+		if slices.ContainsFunc(awaited[c.peer], func(outer *call) bool { return outer.request.time <= at && at <= outer.answered }) {
+			s.stray(c.peer, change)
+		} else if said[words(c)] > 1 && s.involved[c.request.process.ID] {
+			s.stray(c.peer, at)
+		}
+	}
+	return nil
 }
 
 // outdated returns the processes whose recorded answers may no longer hold. It needs all the escapes to have been sorted.
