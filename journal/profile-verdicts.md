@@ -33,3 +33,12 @@ A guess spoils every process that it can reach, and in this fleet that is all of
 | A connection was cut at the checkpoint: its bytes were sent before the window, or its headers were compressed against lost ones | Carrying unread bytes and header tables across a checkpoint |
 | A call waits for over 2 s, which is the declared timeout, though that is only the proxy's timeout for connecting | Taking an unanswered recorded call as evidence in HTTP/2, as in HTTP/1 |
 | The story was stuck in the cut for longer than `--for` | A longer rerun |
+
+## Measured again
+
+A recording of 48 processes with health checks and `-traffic 0.5` was made and asked at a load of about 400, which allowed two stories. Both were `inconclusive`, for the story alone. So no rate is known for today's code, and no verdict was won back.
+
+| Reason | Why it is not simply removed |
+|---|---|
+| A gateway dialled a server that was down for part of the recording, over 0.1 s from any recorded attempt. | The recording does not show just when that server came up. |
+| An `INSERT` now overlapped another key's, which had been slow, and so may have held a lock. | In a starved recording most statements are slow. Only the catalog could show that two keys share no lock. This reason stood with all the traffic too. |

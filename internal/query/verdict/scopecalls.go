@@ -13,7 +13,7 @@ import (
 //
 //   - one that comes of the story, or of a timer that passes its text on, as an outbox does;
 //   - one of other background work that passes through a process of the story, unless it got its recorded answer;
-//   - one of those whose time, address or headers are not the recorded ones, unless they are the same with no change at all;
+//   - one of those whose time, address, headers or body are not the recorded ones, unless they are the same with no change at all;
 //   - one of those that got its recorded answer from a process which background work had by then sent something else, or less;
 //     or from one that had itself asked a running process, in order to answer or by a poll, as a deep check of health does.
 //
@@ -158,7 +158,15 @@ func (s *callSorter) outdated(recorded *workSet, change int64) ([]format.Process
 		if i, _ := slices.BinarySearch(times, at-near); i < len(times) && times[i] <= at+near {
 			continue
 		}
-		if harmless, err := recorded.isOfAnotherRequest(c.request); err != nil {
+		harmless, err := recorded.isOfAnotherRequest(c.request)
+		if err == nil && !harmless && s.placebo != nil { // the change has no part in the lack of one that the placebo lacks too
+			var unchanged []simkernel.Escape
+			unchanged, err = s.placebo()
+			harmless = !slices.ContainsFunc(unchanged, func(e simkernel.Escape) bool {
+				return e.Life == c.request.process.ID && max(e.Time-at, at-e.Time) <= near
+			})
+		}
+		if err != nil {
 			return nil, err
 		} else if !harmless {
 			s.stray(c.peer, at)

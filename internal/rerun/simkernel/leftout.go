@@ -21,10 +21,11 @@ import (
 // A story's processes go on making calls of their own, such as health checks, to processes that a scoped rerun leaves out. To run
 // all those would take in the fleet, and a check that hung would change the story's route. So this file answers for them.
 // Invariant: a call is answered only as its twin was. That is a recorded call of the same process, with the same method and body,
-// and each is the twin of one call at most. Any other call gets no answer, and is listed as such.
+// and each is the twin of one call at most.
 //
-// Holding back requests may by itself give a call another time, other headers, or another of several servers. So such a call has
-// a twin too, and is listed with its Variation. Its answer is good only if a run with no change has just that call.
+// Holding back requests may by itself give a call another time, other headers, another of several servers, or another body, as with a
+// count. So such a call gets the answer of the likest, and is listed with its Variation. That is good only if a run with no change has
+// just that call. One whose method the process never called gets no answer.
 
 // These are how far a call may be from its twin, in µs: with no Variation, not counting the stalls of its process; and with one.
 const CallTolerance, furthestTwin = 20_000, 1_000_000
@@ -307,14 +308,35 @@ func (t *talk) takeTwin(request *wording, call uint32, now, clock int64) (twin *
 			twin, best = c, rank
 		}
 	}
-	if twin == nil {
+	if twin != nil {
+		twin.taken = true
+	} else if twin = t.nearestLike(request, now); twin == nil {
 		return nil
 	}
-	twin.taken, t.answered[call] = true, 0
+	t.answered[call] = 0
 	if best > CallTolerance || twin.head(clock) != head {
 		t.answered[call] = abi.Checksum(fmt.Appendln(nil, address, head, shape, twin.sentAt)) | 1
 	}
 	return twin
+}
+
+// nearestLike returns the recorded call of a request's method that is nearest to a time, or nil. It prefers one to the same address at about that time.
+func (t *talk) nearestLike(request *wording, now int64) (like *pastCall) {
+	method, _, _ := bytes.Cut(request.said, []byte("\n"))
+	best, address := int64(never), t.socket.reaches()
+	for _, c := range t.socket.owner.pastCalls() {
+		if other, _, known := bytes.Cut(c.said, []byte("\n")); !known || !bytes.Equal(other, method) || c.to.HTTP1 != (t.framed == nil) {
+			continue
+		}
+		rank := max(c.sentAt-now, now-c.sentAt)
+		if rank < best && baseline.Address(c.to.Remote) != address {
+			rank += furthestTwin
+		}
+		if rank < best {
+			like, best = c, rank
+		}
+	}
+	return like
 }
 
 // playText gives the process a reply of HTTP/1, so much later than it was recorded.

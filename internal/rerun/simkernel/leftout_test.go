@@ -36,10 +36,10 @@ func TestACallToALeftOutProcessIsAnsweredOnlyAsItsTwinWas(t *testing.T) {
 		varies   bool
 	}{
 		"the same call":           {"ping", []call{{"ping", sentAt + ms}}, 1, false},
-		"the same call twice":     {"ping", []call{{"ping", sentAt}, {"ping", sentAt + ms}}, 1, false},
-		"one with another body":   {"ping", []call{{"pong", sentAt}}, 0, false},
+		"the same call twice":     {"ping", []call{{"ping", sentAt}, {"ping", sentAt + ms}}, 2, true},
+		"one with another body":   {"ping", []call{{"pong", sentAt}}, 1, true},
 		"one a little later":      {"ping", []call{{"ping", sentAt + 2*CallTolerance}}, 1, true},
-		"one much later":          {"ping", []call{{"ping", sentAt + 2*furthestTwin}}, 0, false},
+		"one much later":          {"ping", []call{{"ping", sentAt + 2*furthestTwin}}, 1, true},
 		"one with another header": {"ping", []call{{"ping south", sentAt}}, 1, true},
 		"one that has the story":  {story, []call{{story, sentAt}}, 0, false},
 	} {
@@ -78,7 +78,7 @@ func TestACallToALeftOutProcessIsAnsweredOnlyAsItsTwinWas(t *testing.T) {
 			}
 			escapes := w.omissions().Escapes
 			answered := slices.DeleteFunc(slices.Clone(escapes), func(e Escape) bool { return !e.Answered })
-			if got := bytes.Count(heard, []byte("well")); got != c.answers || len(answered) != c.answers || len(escapes) != len(c.calls) || (escapes[0].Variation != 0) != c.varies {
+			if got := bytes.Count(heard, []byte("well")); got != c.answers || len(answered) != c.answers || len(escapes) != len(c.calls) || (escapes[len(escapes)-1].Variation != 0) != c.varies {
 				t.Errorf("%s, with HTTP/1 %v: it has %d answers, and the escapes %+v", name, http1, got, escapes)
 			}
 		}
