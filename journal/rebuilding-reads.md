@@ -31,7 +31,7 @@ The same fallback serves for all that is rare. A sender that diverges, a read th
 
 **Growth with the fleet.** SH1 ran 4 processes at once at 60, 150 and 300. Its figure for a worker was 201 to 387 MB in three runs at 60, 402 at 150 and 416 at 300, one run each. That figure doubles when a sample catches a child before its exec, whose size is still its parent's.
 Sampled apart, the largest worker itself had 174 and 188 MB at 60, and 208 at 150, and its replayed processes about 25. The run at 300 was not sampled so.
-In a fourth run at 60, on an overloaded machine, no host gave its frames, and all 60 ran together. The cause is not known.
+A fourth run at 60 ran them all together, which showed [another bug](bugs/N-readers-of-a-lost-host-are-taken-for-lost.md).
 
 **The ten seconds.** SH1 takes 10 s more than its control. Its window ends before the host is lost, so the plan does not show the loss, and the first round waits out `patientTimeout` on the frozen host. Once all of a segment's reads are rebuilt, its host is not asked again. At first no host that was taken for lost was asked again, but a cluster that is only cut off at the window's end looks lost too, and all its processes would then have run at once.
 

@@ -203,9 +203,11 @@ func (d *dealing) openLogs(epochs [][]goal) (l *logs, flush func() error, err er
 	return l, flush, err
 }
 
-// lostHosts returns those whose logs stop short, and never go on. Their caches have probably gone with them, and to find
-// that out in a first round takes seconds.
+// lostHosts returns the absent ones whose logs stop short, and never go on. Their caches have probably gone with them, and to find
+// that out in a first round takes seconds. A wrong guess puts a host's processes in their readers' task, so many are asked instead:
+// they may only have been cut off.
 func lostHosts(plan *window.Manifest) map[hostid.ID]bool {
+	const mostGuessed = 3
 	vanished, heard := map[hostid.ID]int64{}, map[hostid.ID]int64{}
 	for _, p := range plan.Processes {
 		host := p.HostID()
@@ -216,7 +218,12 @@ func lostHosts(plan *window.Manifest) map[hostid.ID]bool {
 	}
 	lost := map[hostid.ID]bool{}
 	for host, at := range vanished {
-		lost[host] = at > heard[host]
+		if at > heard[host] && slices.Contains(plan.Absent, host.Name) { // its readers' logs stop short too
+			lost[host] = true
+		}
+	}
+	if len(lost) > mostGuessed {
+		return nil
 	}
 	return lost
 }

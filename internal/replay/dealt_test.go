@@ -425,3 +425,17 @@ func TestATaskThatFindsItsFramesGoneIsNoProgress(t *testing.T) {
 		t.Errorf("with %d of %d events replayed, it tells of %d%%", d.done, d.total, percent)
 	}
 }
+
+func TestOnlyAFewAbsentHostsAreTakenForLostUnasked(t *testing.T) {
+	plan := &window.Manifest{}
+	hosts := []string{"a", "b", "c", "d", "e"}
+	for _, host := range hosts {
+		plan.Processes = append(plan.Processes, &window.Process{Process: format.Process{Cluster: "us", Host: host}, Vanished: 1})
+	}
+	for absent, want := range map[int]int{0: 0, 1: 1, 4: 0} {
+		plan.Absent = hosts[:absent]
+		if lost := lostHosts(plan); len(lost) != want || want == 1 && !lost[plan.Processes[0].HostID()] {
+			t.Errorf("every log stops short and %v are absent, and %v are taken for lost", plan.Absent, lost)
+		}
+	}
+}
