@@ -96,7 +96,7 @@ func Run(cmd *exec.Cmd, o Options) (result Result, err error) {
 		if o.HostDir, err = temporaryFolder(); err != nil {
 			return result, err
 		}
-		defer func() { err = errors.Join(err, os.RemoveAll(o.HostDir)) }()
+		defer func() { err = errors.Join(err, removeFolder(o.HostDir)) }()
 	}
 	if o.HostDir, err = filepath.Abs(o.HostDir); err != nil {
 		return result, err
@@ -190,6 +190,20 @@ func temporaryFolder() (string, error) {
 		return dir, nil
 	}
 	return os.MkdirTemp("", pattern)
+}
+
+// removeFolder deletes a host folder, to which a process that has outlived the command may be adding a file.
+func removeFolder(dir string) (err error) {
+	const tries = 10 // one that has the folder open can add to it until its subfolders are gone
+	if os.Rename(dir, dir+".ended") == nil {
+		dir += ".ended"
+	}
+	for range tries {
+		if err = os.RemoveAll(dir); !errors.Is(err, syscall.ENOTEMPTY) {
+			break
+		}
+	}
+	return err
 }
 
 // supervise runs cmd to its end, passing on the signals that are meant for it.
