@@ -218,7 +218,7 @@ func (v *Verdict) blockUnlessFenced(h *host, from, to int64, o obstacle) {
 		if m.Presumed == 0 {
 			v.block(absent.From, absent.To, absence(h.ID))
 		} else {
-			for _, s := range (Stretches{absent}).Without(v.evidence.Sealed.With(v.evidence.Recovered...).Within(m.Since, m.Presumed)) {
+			for _, s := range (Stretches{absent}).Without(v.evidence.Sealed.Within(m.Since, m.Presumed)) {
 				v.block(s.From, s.To, absence(h.ID))
 			}
 		}

@@ -55,8 +55,6 @@ type Evidence struct {
 	RunUp int64
 	// Sealed is the time whose seals are stored. No doubt about who else was running withdraws them.
 	Sealed Stretches
-	// Recovered is the time of the summaries that the recorders have lost, and that were read from an archive or a copy.
-	Recovered Stretches
 }
 
 // A State says whether a stretch of time can be replayed. Where several apply, the greatest counts.

@@ -141,9 +141,6 @@ func (c *Catalog) evidence(ctx context.Context, v *view, from, to, horizon, end 
 			e.LateUploads = append(e.LateUploads, s)
 		}
 	}
-	for _, copied := range v.copies {
-		e.Recovered = e.Recovered.With(copied.alone...)
-	}
 	e.Manifests, e.Unread = slices.Concat(v.manifests, v.unlistedManifests(from, to)), c.unreadGroups(v)
 	return e, err
 }

@@ -212,7 +212,7 @@ func TestACopyLeavesItsHolderRoomAndGoesWithItsPin(t *testing.T) {
 }
 
 // The recorders of eu are restored from a backup of minute 2, and their config now lists a host that came after minute 60.
-func TestARestoreDoesNotAwaitAListedHostInTimeThatWasSealedOrCopied(t *testing.T) {
+func TestARestoreDoesNotAwaitAListedHostInTimeThatWasSealed(t *testing.T) {
 	recordertest.InVirtualTime(t, func(t *testing.T) {
 		s, c := pinnedSite(t, func(*config.Config) {})
 		s.awaitCopies(c)
@@ -225,6 +225,26 @@ func TestARestoreDoesNotAwaitAListedHostInTimeThatWasSealedOrCopied(t *testing.T
 		s.expectPull(c, 4, 5, seal.Sealed)
 		if _, _, err := c.plan(t.Context(), Request{Span: between(s.at(65), s.at(66)), refusesBriefly: true}); !slices.Contains(must.Get(asRefusal(err)).Absent, "newer") {
 			t.Errorf("in the outage, it is not awaited: %+v", err)
+		}
+	})
+}
+
+// No recorder is restored, and the host was away in time that was never sealed.
+func TestACopyDoesNotSealAwayAListedHost(t *testing.T) {
+	recordertest.InVirtualTime(t, func(t *testing.T) {
+		s, c := pinnedSite(t, func(*config.Config) {})
+		eu := s.live["eu"]
+		eu.Roster = eu.Roster.Expect([]string{"newer"}, eu.Roster.Through, s.at(70))
+		s.live["eu"] = eu
+		s.record("eu", "eu-host", 60, 80)
+		s.record("us", "us-host", 60, 80)
+		must.Do(t, c.Pin(t.Context(), "outage", s.at(64), s.at(65)))
+		time.Sleep(time.Minute)
+		for _, down := range []string{"us-1", "eu-1"} {
+			s.recorders.Stop(down)
+			s.expectPull(c, 64, 65, seal.Partial)
+			s.recorders.Start(down)
+			s.recorders.AwaitReady()
 		}
 	})
 }

@@ -49,7 +49,7 @@ type Member struct {
 	// Declared says that an operator added the host, and not its agent. Until is then Since.
 	Declared bool `json:"declared,omitempty"`
 	// Presumed, if not 0, says that up to this time it was declared only in case the recorders had been restored, and had forgotten it.
-	// What was sealed or copied before such a restore knows better.
+	// A seal that was stored before such a restore knows better.
 	Presumed int64 `json:"presumed,omitempty"`
 	// NamedBy is the other host on whose word this one was added, if any.
 	NamedBy string `json:"named_by,omitempty"`
