@@ -49,3 +49,4 @@ A story's size is worked out from the plan before it is fetched or widened, as t
 
 **Each is prepared and run twice.** Three of its health checks use TLS, so their targets must run, and only a run shows that. The shim shows the keys of a store's connection alone. With those of any, such calls could have their recorded answers too.
 A story in a starved part of the recording still grew to 64 processes, and was stopped. Requests that had begun before its logs looked like background work.
+**A store's other clients under TLS still widen a story.** Their writes are filed without being decrypted, so each may bear on anything. In one trial the only such client was taken in.
