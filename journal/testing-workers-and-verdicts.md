@@ -16,7 +16,7 @@ All of it ran on one shared machine, at a load of 20 to 1,100 on 32 cores. So no
 | A history on a worker | With `--offline`, its stub gave exit 0 and no events for `find`, `check` and `replay`. | Fixed: exit 1 |
 | [Workers](workers.md) | By reading: two builds with no revision, or with uncommitted edits, counted as one release, and would believe each other's stored results. | Fixed. A worker of another build was then refused. |
 | `open` | For a partial span wholly within a host's absence, `inventories` names that host, and `pull`'s does not. Both list it as missing. | Fixed: an overview has the time that each host accounts for |
-| memcached | A bystander's first miss, which met a stall of the recording, makes the story's verdict `inconclusive`. The remedy that it names, `no_expiry`, does not apply to a key with a time to live. | Open. It costs verdicts, and makes none false. |
+| memcached | A bystander's first miss, which met a stall of the recording, makes the story's verdict `inconclusive`. The remedy that it names, `no_expiry`, does not apply to a key with a time to live. | Fixed later: `TestABystandersMissMayBeEarlyByARecordedStall` |
 
 Each fix above was checked with the scenario that had shown it, or as the row says.
 

@@ -2,6 +2,8 @@ package verdicts
 
 import (
 	"bytes"
+	"compress/gzip"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -245,4 +247,36 @@ func TestAKeptIncidentHasTheRowsAndKeysThatItTouched(t *testing.T) {
 		f.expectOfTest(seat, gone, "", "desk=tidied,fixed")
 		f.expectOfTest(seat, undecided, "not kept", "desk=capped,fixed")
 	}
+}
+
+func TestASignedAndCompressedRequestIsKept(t *testing.T) {
+	f := newFleet(t)
+	f.add("desk", desk, nil)
+	f.up(desk)
+	var body bytes.Buffer
+	zipper := gzip.NewWriter(&body)
+	zipper.Name = "which compressing again would lose"
+	_, err := io.WriteString(zipper, `{"amount": 1200}`)
+	f.must(err)
+	f.must(zipper.Close())
+	var seat string
+	deliver := func() {
+		r, _ := http.NewRequest("POST", "http://"+f.at(desk)+"/signed?seat="+seat, bytes.NewReader(body.Bytes())) // the URL is sound
+		r.Header = http.Header{"Content-Encoding": {"gzip"}, "Signature": {fmt.Sprintf("%x", sha256.Sum256(body.Bytes()))}}
+		if reply, err := http.DefaultClient.Do(r); err != nil || reply.Body.Close() != nil {
+			t.Errorf("a delivery failed: %v", err)
+		}
+	}
+	window := f.recordCalmly(near, func() {
+		for seat = ""; seat == "" || f.count("paying for "+seat) != 2; {
+			seat = anySeat()
+			var both sync.WaitGroup
+			both.Go(deliver)
+			f.eventually("the first payment has begun", func() bool { return f.printed("paying for " + seat) })
+			deliver()
+			both.Wait()
+		}
+	})
+	f.keep(window, doubleBooking, seat)
+	f.expectOfTest(seat, there, doubleBooking, "desk=shop")
 }

@@ -9,6 +9,7 @@ package main
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"log"
@@ -113,6 +114,14 @@ func desk() {
 		})
 	}
 	book("/memory", func(seat string) int { return seats.add(seat, 0) }, func(seat string) int { return seats.add(seat, 1) })
+
+	// A webhook is signed as it is sent, compressed.
+	http.HandleFunc("/signed", func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Content-Encoding") == "gzip" && r.Header.Get("Signature") == fmt.Sprintf("%x", sha256.Sum256(must(io.ReadAll(r.Body)))) {
+			r.URL.Path = "/memory"
+			http.DefaultServeMux.ServeHTTP(w, r)
+		}
+	})
 
 	// Only an audit finds a double booking of these.
 	book("/quiet", func(seat string) int { return quiet.add(seat, 0) }, func(seat string) int { return min(quiet.add(seat, 1), 1) })
