@@ -260,3 +260,33 @@ The other changes follow a new signature or move a helper, and alter no demand. 
 Two left something behind that the list no longer has. One is the recursion above. The other is `trace` on an opened window, which [can still differ](bugs/KB74-a-trace-doubts-more-on-an-opened-window.md) if a request's id came over 5 s before.
 
 All four were then mended. `TestAGroupRunsJustWhatItsUnitsNeed` makes the old demands of the 40 random plans. The recursion's test is back, the refusal is checked before the wait, and both entries are listed again.
+
+## Tests that the fixes of known issues replaced
+
+A second model, which wrote none of the changes, read the lines of tests that were removed or altered in fd25be06, cd11bd14 and 3eb704dd, and from 3f78abc7 to 138b8fa2. Two tests that were weaker are restored. Five more, and those of small logs, are still weaker.
+
+| Test | It demanded | It demands | Judgement |
+|---|---|---|---|
+| `TestADamagedExtensionIsFetchedAgain`, in fd25be06 | An extension that does not open is fetched again. | So is one that opens, and has a damaged log. | It had traded one case for another. **Restored:** it has both. |
+| The script of SF7 | A signed, compressed request is kept, and `test` fails on it. | Two unit tests, neither of which runs `keep`. | It was weaker. **Restored** as `TestASignedAndCompressedRequestIsKept`, which fails with the fix taken out. |
+| The scripts of TE7 and TF2 | The answer agrees with a live run. | The model's latency, and a real copy's doubts, over more cases. | **Weaker:** neither goes from a recording to a verdict. Each old script was run once, and passed. |
+| The scripts of TB4 and TE8 | The verdict is the live one, or `inconclusive`. | A real rerun lists a decisive guess, and a control lists none. | **A little weaker:** there is no live run, and TB4's partition is only in a seeded test. Each old script was run once, and passed. |
+| The script of SH3 | At most half of 60 processes run. | Just one or two of four run, with the right outcome. | Stricter, on a smaller fleet. |
+| `TestKnownIssuePairingHoldsEveryUntaggedDatagram` | Pairing holds a byte for each datagram. | `TestALongRecordingIsNotPairedAllAtOnce`: 20 bytes, over an hour in slices. | **Weaker in its bound,** but memory no longer grows much with length, which was the issue. It calls `divide` itself, so it does not show that `record` does. |
+| `TestSmallLogsLeaveOutTheBodiesThatPassAProxy`, and the tests of `internal/splice` | Bodies are left out, and restored however they are divided, and across a lost host. | One recording by 0.8 gives its answers, and reruns. | The writer is gone. **Weaker for the reader,** which stays: that recording has no gRPC and no lost host. |
+| `TestKnownIssueALimitedServiceHasLittleRingWhileItsAgentIsAway` | A burst makes no hole. | The same, once the agent has allocated ahead. | As strict but for that wait. A crowded host is still a known issue. |
+| `TestKnownIssueAPinIsLostWithItsCluster` | The pin pulls after the loss. | `TestAPinOutlivesItsCluster`: the same once it is copied, and more. | As strict as the promise. The README keeps the rest. |
+| `TestAWriteToASmallWindowMakesNoHole`, and its twin on one machine | No hole, and the tag of a write that the kernel cuts is unsure. | No hole, and each sure tag is true. | As strict: the driver now cuts that write. A staging with a low-water mark still demands the unsure tag. |
+| `TestPullReplacesOnlyWhatCanBeHadAgain` | A window whose chunks are only listed is replaced. | It is refused, and may be replaced once they are stored. | The old one demanded a bug. Stricter. |
+| The known issues of delayed datagrams, delayed streams, cut links, C's filters, mapped files, long copies, paused writes and a build's images | Their cases. | Each old case has an ordinary test. What is left has a narrower known issue. | As strict. |
+| The tests of agents of 0.2 and 0.3, of roaming, of a second replay and of a plan's ends | Those modes. | Nothing of them. | They went with their code. |
+| `TestEveryOpenBugIsAKnownIssueWithATest` | An open bug names a Go test. | It may name a script. | As strict, since both are run and must fail. |
+| The probe `churn`, `TestLarkspurOnKubernetes`, and the tests of `debug` and `link heal` | Their cases. | The same and more. | Stricter. |
+
+The other changes follow a new signature or move a helper, and alter no demand.
+
+**A lost pin.** The script of A2 staged a loss that copying now prevents. `TestTheLossOfAPinThatWasNeverSealedIsReported` makes its demand of a pin that is not copied, with the same awaited host, and `TestAPinThatWasOnlyPartlyCopiedIsLost` of one that is. Both ask the catalog, and not the command.
+
+**Entries that left the known issues.** Each went with a fix. One is listed again, in part: [KB16](bugs/KB16-a-pause-followed-its-message.md) is not proved to explain three verdicts, and a pause that no log shows still turned two.
+
+**Not read:** the fixes themselves, most tests that were only added, the deleted scripts' helpers and programs, the bodies of `internal/splice`'s tests, and the other commits between fd25be06 and 3f78abc7. The tests of the delayed datagrams and streams, and of the entries that had had no test, were mostly judged by their names and their bugs' pages.
