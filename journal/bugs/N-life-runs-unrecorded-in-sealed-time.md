@@ -25,4 +25,4 @@ So the time is sealed, and the window says whose and when.
 
 **Cost.** Two netlink calls in each flush. If some other socket came and went while a script started a service, its time stays open for up to 5 s more.
 
-**What is left.** A program that only calls others (`TestKnownIssueAScriptCanRunAnUnrecordedClientInSealedTime`), one that runs after the last recorded process or for under two flushes, any while the agent is away, and any in a network namespace of its own, as a pod is. The window still names those times.
+**What is left.** A program that only calls others (`TestKnownIssueAScriptCanRunAnUnrecordedClientInSealedTime`), one that runs after the last recorded process or for under two flushes, one whose recorded successor takes over 5 s to listen, any while the agent is away, and any in a network namespace of its own, as a pod is. The window still names those times.
