@@ -16,6 +16,33 @@ The run came before the last two changes to the rule on computing. The demo's fi
 
 A verdict has more runs only if a client gives up or a request is extra: [up to 12](choices-of-a-proxy.md), and up to 3 for moved requests among three or more replicas. A rerun with no `--symptom` makes one more replay, to learn its messages' contents.
 
+## The second round
+
+The rules from TB4 on have their own costs on their pages. These are their sums.
+
+| Systems | Code | Reruns | First causes | Builds |
+|---|---|---|---|---|
+| The six classic ones | with those rules, before the last few changes to them | 22 true | 6 true | 12 true |
+| The ten held-back ones | 3f78abc7, before them | 50 true, 2 inconclusive | 10 true | 16 true, 4 inconclusive |
+
+None was false. The held-back systems were not run again after the rules, so what these cost there is not known. The demo's fixed build was cured in three runs of three.
+On 3f78abc7, 54 of the 76 races at a store agreed with their live runs and 22 were inconclusive, since that test gave Redis a stale snapshot.
+
+Each invariant of a verdict has a seeded test.
+
+| Invariant | Test |
+|---|---|
+| A proxy's choices | `TestAProxysPickIsAsRecordedOrIsTried` |
+| What a copy's answer may vary with | `TestEachCommandThatTheServerSaysMayVaryIsDoubtedOrFollowed`, `TestEveryFunctionThatTheServerCallsVolatileIsFollowedOrAGuess` (the servers' catalogues, in place of seeds) |
+| What a copy knows | `TestACopyWithNoBackupKnowsAKeyOnlyWhenAnAnswerProvesIt` |
+| Which request is which | `TestADelayAndRandomNumbersGoToTheRequestWithTheirBytes` |
+| The window's end | `TestNoWindowThatCutsTheStorysNewWorkShortGivesAVerdict` |
+| A guess's reach | `TestAGuessReachesAllThatItCouldHaveAltered` |
+| A new build's rivals | `TestABuildNeverPassesBecauseItsRivalsAreSpreadOtherwise` |
+| Premises | `TestNoVerdictThatAPremiseCouldTurnIsConfirmed` |
+
+Those for Redis's catalogue and a guess's reach fail on e38261a1. Those for a proxy, the window, rivals and premises do not compile there, and were seen to fail with their rule taken out.
+
 ## Wrong guesses
 
 - **That a log has each message's digest.** It is 0 for every RPC message, so a comparison of two always succeeded. The contents come from a replay.

@@ -109,9 +109,10 @@ type balancing struct {
 	shapes    map[string]bool // of the requests of HTTP/1 that the model has passed on
 	// storyLeft counts, by route, the story's recorded requests that the rerun has yet to make.
 	storyLeft   map[string]int
-	sawStory    map[string]bool   // by server
-	turns       map[string][]turn // by service
-	firstUnmade map[string]int    // among those
+	sawStory    map[string]bool     // by server
+	turns       map[string][]turn   // by service
+	firstUnmade map[string]int      // among those
+	servicesOf  map[string][]string // by pool
 }
 
 type clientRoute struct {
@@ -120,7 +121,7 @@ type clientRoute struct {
 }
 
 func newBalancing() balancing {
-	return balancing{map[string]bool{}, map[clientRoute]int{}, map[string]bool{}, map[string]int{}, map[string]bool{}, map[string][]turn{}, map[string]int{}}
+	return balancing{map[string]bool{}, map[clientRoute]int{}, map[string]bool{}, map[string]int{}, map[string]bool{}, map[string][]turn{}, map[string]int{}, map[string][]string{}}
 }
 
 func (w *World) holdsStory(b []byte) bool { return w.Story != "" && bytes.Contains(b, []byte(w.Story)) }
@@ -158,6 +159,7 @@ type passage struct {
 	route      string
 	like       pick   // for the recorded request that it is like
 	picks      []pick // all those of its route
+	pool       string // names those picks
 	isRecorded bool
 	isOfStory  bool
 	isRepeated bool // the same request has been passed on before

@@ -157,3 +157,19 @@ func TestARequestKeepsItsReplicaOnlyWhileItKeepsItsTurn(t *testing.T) {
 		}
 	}
 }
+
+func TestARequestLosesItsTurnToOneThatACanaryGot(t *testing.T) {
+	for sentAt, isVaried := range map[int64]bool{150: false, 300: true} {
+		usual, canary := opening(4, abi.Stream), opening(4, abi.Stream)
+		w, ps := changed(lifeOf("client", "h"), lifeOf("a", "h", usual), lifeOf("b", "h", canary))
+		w.Tolerance, canary.Life.Process.Service = 2*ms, "canary"
+		client := &talk{socket: &socket{owner: ps[0]}, with: &outsider{address: "proxy"}}
+		x := client.with.asProxy()
+		picks := []pick{{usual, 100 * ms}, {canary, 200 * ms}}
+		x.turns[""], x.turns["canary"], x.storyLeft[""] = []turn{{picks[0], new(true)}}, []turn{{picks[1], new(isVaried)}}, 1
+		client.pickReplica(passage{like: picks[0], picks: picks, isRecorded: true, isOfStory: true}, &abi.Record{Time: sentAt * ms})
+		if ps[0].varies != isVaried {
+			t.Errorf("sent at %d ms, a control is asked for: %v", sentAt, ps[0].varies)
+		}
+	}
+}

@@ -85,7 +85,7 @@ func (t *talk) relayRequest(m *httpwire.Message, b []byte, write *abi.Record) {
 		}
 	}
 	to := t.pickReplica(passage{
-		route: m.Route(), like: pick{like.server.Opening, like.sentAt()}, picks: picks,
+		route: m.Route(), like: pick{like.server.Opening, like.sentAt()}, picks: picks, pool: like.Sent.Route() + " " + like.Sent.Endpoint(),
 		isRecorded: twin != nil, isOfStory: p.world.holdsStory(b), isRepeated: x.shapes[shape] || len(x.byShape[shape]) > 0,
 	}, write)
 	x.shapes[shape] = true

@@ -50,7 +50,26 @@ func (x *proxy) findTurns(processes []*process) {
 // hasChangedPlaces reports whether a request that is sent at a time has passed another, by more than a rerun's own error.
 // It has also done so if another has passed it, or is gone. A scoped rerun leaves out all others, and says so.
 func (x *proxy) hasChangedPlaces(w *World, r passage, now int64) bool {
-	all := x.turns[serviceAt(r.like)]
+	return slices.ContainsFunc(x.servicesFor(r), func(service string) bool { return x.hasChangedPlacesAt(service, w, r, now) })
+}
+
+// servicesFor returns the services that the recording shows a request's route dealt to. A canary is a replica under another name.
+func (x *proxy) servicesFor(r passage) []string {
+	services := x.servicesOf[r.pool]
+	if !slices.Contains(services, serviceAt(r.like)) {
+		for _, p := range append([]pick{r.like}, r.picks...) {
+			if !slices.Contains(services, serviceAt(p)) {
+				services = append(services, serviceAt(p))
+			}
+		}
+		x.servicesOf[r.pool] = services
+	}
+	return services
+}
+
+// hasChangedPlacesAt is hasChangedPlaces among the requests that one service got.
+func (x *proxy) hasChangedPlacesAt(service string, w *World, r passage, now int64) bool {
+	all := x.turns[service]
 	from, until := min(r.like.sentAt, now), max(r.like.sentAt, now)
 	first := func(at int64) int { return sort.Search(len(all), func(i int) bool { return all[i].sentAt >= at }) }
 	if until-from > w.Tolerance && slices.ContainsFunc(all[first(from):first(until+1)], func(t turn) bool { return t.pick != r.like }) {
@@ -59,11 +78,11 @@ func (x *proxy) hasChangedPlaces(w *World, r passage, now int64) bool {
 	if w.Scope != nil {
 		return false
 	}
-	unmade := x.firstUnmade[serviceAt(r.like)]
+	unmade := x.firstUnmade[service]
 	for unmade < len(all) && (all[unmade].isMade == nil || *all[unmade].isMade) {
 		unmade++
 	}
-	x.firstUnmade[serviceAt(r.like)] = unmade
+	x.firstUnmade[service] = unmade
 	later := all[first(until+w.Tolerance+1):]
 	if !r.isOfStory {
 		const near = 256 // turns; every request is asked this
