@@ -26,7 +26,7 @@ The rules from TB4 on have their own costs on their pages. These are their sums.
 | The ten held-back ones | 3f78abc7, before them | 50 true, 2 inconclusive | 10 true | 16 true, 4 inconclusive |
 
 None was false. The held-back systems were not run again after the rules, so what these cost there is not known. The demo's fixed build was cured in three runs of three.
-On 3f78abc7, 54 of the 76 races at a store agreed with their live runs and 22 were inconclusive, since that test gave Redis a stale snapshot.
+On 3f78abc7, 54 of the 76 races at a store agreed with their live runs and 22 were inconclusive, since that test gave Redis a stale snapshot. With that mended, and all the rules, 76 of 76 agree. With only a dump, 37 of 38 are inconclusive, as before.
 
 Each invariant of a verdict has a seeded test.
 
