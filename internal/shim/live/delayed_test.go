@@ -132,3 +132,15 @@ func TestADelayOnABusyOutsideStreamCountsFromEachArrival(t *testing.T) {
 		}
 	}
 }
+
+func TestADelayOnASparseOutsideStreamCountsFromTheVeryArrival(t *testing.T) {
+	const apart, writes = 50_000, 20 // µs
+	newBench(t)
+	s := new(socket)
+	for i := range int64(writes) {
+		s.batch.add(1, i*apart)
+	}
+	if arrived := s.beginBatch(writes * apart); arrived != 0 {
+		t.Errorf("the first write's delay counts from %d µs after it came", arrived)
+	}
+}
