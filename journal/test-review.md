@@ -263,7 +263,7 @@ All four were then mended. `TestAGroupRunsJustWhatItsUnitsNeed` makes the old de
 
 ## Tests that the fixes of known issues replaced
 
-A second model, which wrote none of the changes, read the lines of tests that were removed or altered in fd25be06, cd11bd14 and 3eb704dd, and from 3f78abc7 to 138b8fa2. Two tests that were weaker are restored. Five more, and those of small logs, are still weaker.
+A second model, which wrote none of the changes, read the lines of tests that were removed or altered in fd25be06, cd11bd14 and 3eb704dd, and from 3f78abc7 to 9bda548b. Three tests that were weaker are restored. Five more, and those of small logs, are still weaker.
 
 | Test | It demanded | It demands | Judgement |
 |---|---|---|---|
@@ -278,7 +278,8 @@ A second model, which wrote none of the changes, read the lines of tests that we
 | `TestKnownIssueAPinIsLostWithItsCluster` | The pin pulls after the loss. | `TestAPinOutlivesItsCluster`: the same once it is copied, and more. | As strict as the promise. The README keeps the rest. |
 | `TestAWriteToASmallWindowMakesNoHole`, and its twin on one machine | No hole, and the tag of a write that the kernel cuts is unsure. | No hole, and each sure tag is true. | As strict: the driver now cuts that write. A staging with a low-water mark still demands the unsure tag. |
 | `TestPullReplacesOnlyWhatCanBeHadAgain` | A window whose chunks are only listed is replaced. | It is refused, and may be replaced once they are stored. | The old one demanded a bug. Stricter. |
-| The known issues of delayed datagrams, delayed streams, cut links, C's filters, mapped files, long copies, paused writes and a build's images | Their cases. | Each old case has an ordinary test. What is left has a narrower known issue. | As strict. |
+| `TestKnownIssueADelayRunsOverOnABusyOutsideStream` | The first of 20 writes is timed exactly. | Each of 100,000 is timed within a 200th of the wait. | Stricter, but for that case. **Restored** beside it. |
+| The known issues of delayed datagrams, cut links, C's filters, mapped files, long copies, paused writes and a build's images | Their cases. | Each old case has an ordinary test. What is left has a narrower known issue. | As strict. |
 | The tests of agents of 0.2 and 0.3, of roaming, of a second replay and of a plan's ends | Those modes. | Nothing of them. | They went with their code. |
 | `TestEveryOpenBugIsAKnownIssueWithATest` | An open bug names a Go test. | It may name a script. | As strict, since both are run and must fail. |
 | The probe `churn`, `TestLarkspurOnKubernetes`, and the tests of `debug` and `link heal` | Their cases. | The same and more. | Stricter. |
@@ -289,4 +290,4 @@ The other changes follow a new signature or move a helper, and alter no demand.
 
 **Entries that left the known issues.** Each went with a fix. One is listed again, in part: [KB16](bugs/KB16-a-pause-followed-its-message.md) is not proved to explain three verdicts, and a pause that no log shows still turned two.
 
-**Not read:** the fixes themselves, most tests that were only added, the deleted scripts' helpers and programs, the bodies of `internal/splice`'s tests, and the other commits between fd25be06 and 3f78abc7. The tests of the delayed datagrams and streams, and of the entries that had had no test, were mostly judged by their names and their bugs' pages.
+**Not read:** the fixes themselves, most tests that were only added, the deleted scripts' helpers and programs, the bodies of `internal/splice`'s tests, and the other commits between fd25be06 and 3f78abc7. The entries that had had no test were mostly judged by their bugs' pages and their new tests' names.
