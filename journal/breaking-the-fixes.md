@@ -6,10 +6,10 @@
 
 | Tests of | Finds | New since 0.8 | A fix missed a variant | Still open |
 |---|---|---|---|---|
-| The core, clients and operators' tools (TA, TB, TC) | 31 | | | TB4 |
+| The core, clients and operators' tools (TA, TB, TC) | 31 | | | |
 | Fixes of storage, seals and inventories (TD) | 7 | 6 | 1 | |
-| Fixes of the shim and verdicts (TE) | 9 | 5 | 4 | TE7, TE8 |
-| Later fixes, and fixes of fixes (TF) | 3 | 1 | 2 | TF2 |
+| Fixes of the shim and verdicts (TE) | 9 | 5 | 4 | Part of TE8 |
+| Later fixes, and fixes of fixes (TF) | 3 | 1 | 2 | |
 
 **What it showed.**
 
@@ -22,7 +22,34 @@
 
 **Leads, by reading.**
 
-- Rings that are allocated ahead count against a cgroup's allowance, which is not checked for them. So 20 to 30 busy processes under one limit might have their images refused.
 - One expired story may mark a whole investigation as too late, so that later ones go unpinned.
-- The log's digest is 0 for every RPC message, so a scoped rerun takes any two for the same bytes.
 - The demonstration's fix was `cured` in two runs of three. In the other the restarted old build did not race, and the cause is not known.
+
+## The second pass
+
+Three more tests took parts that the first had not: power loss and fleets of 50 hosts, the ways of asking, and Kubernetes. Four then read the fixes.
+
+| Tests of | Finds | Caused by a fix | Still open |
+|---|---|---|---|
+| The core, clients and Kubernetes (TG, TH, TI) | 18 | | Parts of TG4, TI1 and TI5 |
+| Fixes of storage (TJ) | 6 | 4 | Part of TJ2 |
+| Fixes of verdicts and stories (TK) | 9 | 5 | |
+| Fixes of the shim and large windows (TL) | 4 | 1 | TL4 |
+| Fixes of those fixes of storage (TM) | 4 | 2 | TM3, TM4, TM5 |
+
+- Again half of the later finds, 12 of 23, were made by fixes. One was a false seal ([TM2](bugs/TM2-listed-host-is-sealed-away-from-a-copy.md)), made by the fix of a refusal that a fix had made.
+- [Copying pins](copying-pins.md) is the only fix that is a new mechanism, and eight of the ten finds in storage touch it. Each of its two readings found more, so a third probably would.
+- Giving a timer's call its recorded answer gave two false cures within the hour. Both were ways in which a process that is left out still depends on the story.
+- Power loss, with unsynced writes dropped, found nothing: 16,493 requests and 46 faults on 52 hosts, and 34 windows equal to the live lines.
+
+**Not tried.** Nobody tried to break the fixes of TK1 to TK9, TL1 to TL3, TM2, TI2, TI4 or KB51. The team's server, its masks and MCP were only read, as were `helm rollback` and the replay Job.
+
+**Leads.**
+
+- `helm rollback` may pass the guard on `keep_for` and `revoked`.
+- A server whose wall clock jumps past `close_after` would close and unpin every investigation.
+- A window's `cache/story`, `receivers` and `heard` have no checksum.
+- Setting `local_pins` later leaves the copies that exist. A holder that is still on 0.8 may expire one. `pin list` fails while a cluster is down.
+- A left-out process that reads the story's writes from a store may keep its recorded answer.
+- A socket that is handed to a successor probably loses the delayed datagrams that the driver holds.
+- Twice under heavy load: a service stayed unrecorded after its host's reboot in a storm, and one frozen disk stalled sealing for 38 s.
