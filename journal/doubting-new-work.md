@@ -25,7 +25,7 @@ The rules from TB4 on have their own costs on their pages. These are their sums.
 | The six classic ones | with those rules, before the last few changes to them | 22 true | 6 true | 12 true |
 | The ten held-back ones | 3f78abc7, before them | 50 true, 2 inconclusive | 10 true | 16 true, 4 inconclusive |
 
-None was false. The held-back systems were not run again after the rules, so what these cost there is not known. The demo's fixed build was cured in three runs of three.
+None was false. Two of the held-back systems were run again after the rules: 15 true, 3 inconclusive and none false. The rule about a front proxy lost two true verdicts on one of them. What the rules cost on the other eight is not known. The demo's fixed build was cured in three runs of three.
 On 3f78abc7, 54 of the 76 races at a store agreed with their live runs and 22 were inconclusive, since that test gave Redis a stale snapshot. With that mended, and all the rules, 76 of 76 agree. With only a dump, 37 of 38 are inconclusive, as before.
 
 Each invariant of a verdict has a seeded test.
