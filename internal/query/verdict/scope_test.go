@@ -66,6 +66,31 @@ func TestOnlyARetryOfAnotherRequestsCallMayGoNowhere(t *testing.T) {
 	}
 }
 
+// In a control, the story's request and a bystander's each call a replica that does not run.
+func TestAControlNeedsOnlyWhatItsStoryCalled(t *testing.T) {
+	b := windowtest.New(t)
+	b.Start("shipper", 1).Add(abi.Record{Kind: abi.Clock})
+	in := inspect.New(b.Window())
+	p := in.Processes[0]
+	l := &logReader{
+		timeline: &timeline{in: in, steps: map[format.ProcessID][]*step{}}, process: p, open: map[callKey]*call{},
+		tracer: starters{2: 1, 4: 3}, attempts: map[attemptKey]*call{}, requests: map[format.EventID]string{},
+	}
+	work := newWorkSet(&run{timeline: l.timeline})
+	var escapes []simkernel.Escape
+	for _, request := range []uint64{1, 3} {
+		l.message(&abi.Record{Kind: abi.Deliver, Seq: request, FD: 3, Stream: request << 32, Data: []byte("/Book")}, inspect.Deliver)
+		l.message(&abi.Record{Kind: abi.Send, Seq: request + 1, FD: 4, Stream: request << 32, Data: []byte("/Quote")}, inspect.Send)
+		delivery := l.at(p, request)
+		work.chains.Store(delivery, []*step{delivery})
+		work.members[delivery] = request == 1
+		escapes = append(escapes, simkernel.Escape{EventID: simkernel.EventID{Life: p.ID, Seq: request + 1}, To: []format.ProcessID{format.ProcessID(10 + request)}})
+	}
+	if called, err := work.targetsOf(escapes); len(called) != 1 || called[0] != 11 || err != nil {
+		t.Errorf("the story needs %v (%v)", called, err)
+	}
+}
+
 // After a failover, a timer polls another server with the same words.
 func TestACallThatTheChangeHasVariedNeedsItsTarget(t *testing.T) {
 	const wakeUp, send, at, south = 1, 2, 500_000, 7

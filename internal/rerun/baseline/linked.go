@@ -176,6 +176,9 @@ func (st *lifeScan) noteRequest(r *abi.Record) {
 	request := Request{Seq: r.Seq, Time: r.Time, Method: string(r.Data), Place: PlaceOf(r, o), Headed: r.Flags&abi.Headed != 0}
 	if r.Kind == abi.Deliver {
 		request.Sender, _ = st.links.Cause(st.segment, r)
+		if request.Headed {
+			request.From = format.ProcessID(r.Peer)
+		}
 	}
 	o.Requests = append(o.Requests, request)
 }

@@ -231,6 +231,8 @@ type Request struct {
 	Headed bool // it has a tag in its header
 	// Sender, of a Deliver, is its Send, if a tag in its header names that. It has then come through a proxy.
 	Sender links.Link
+	// From is the process that such a tag names, even if the window lacks its log, and so the Sender.
+	From format.ProcessID
 }
 
 // An Input is what one read brought. A Result of 0 or less is the end of the stream.

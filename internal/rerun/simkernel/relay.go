@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 
+	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/rerun/baseline"
 	"reprise.dev/reprise/internal/rerun/httpwire"
 	"reprise.dev/reprise/internal/shim/abi"
@@ -263,20 +264,24 @@ func (w *World) findRelays() {
 		}
 	})
 	w.eachTalk(func(t *talk) {
-		var got []message
+		type receipt struct {
+			message
+			from format.ProcessID // if its header says
+		}
+		var got []receipt
 		for _, r := range t.script.Requests {
 			if r.Sender.Process == 0 {
-				got = append(got, message{method: lastElement(r.Method)})
+				got = append(got, receipt{message{method: lastElement(r.Method)}, r.From})
 			}
 		}
 		for _, x := range t.script.Exchanges {
 			if asks(x) && len(t.script.Requests) == 0 {
-				got = append(got, message{size: x.Answers[0].Result, digest: abi.Checksum(x.Answers[0].Payload)})
+				got = append(got, receipt{message: message{size: x.Answers[0].Result, digest: abi.Checksum(x.Answers[0].Payload)}})
 			}
 		}
 		for _, m := range slices.Compact(got) {
-			for _, sender := range senders[m] {
-				if p := sender.socket.owner; t.with == nil && p != t.socket.owner {
+			for _, sender := range senders[m.message] {
+				if p := sender.socket.owner; t.with == nil && p != t.socket.owner && (m.from == 0 || m.from == p.Process.ID) {
 					sender.addPeerFrom(t.socket.owner, sender.from)
 					t.addPeerFrom(p, sender.from)
 				}

@@ -1,11 +1,13 @@
 package simkernel
 
 import (
+	"slices"
 	"testing"
 
 	"reprise.dev/reprise/internal/format"
 	"reprise.dev/reprise/internal/links"
 	"reprise.dev/reprise/internal/rerun/baseline"
+	"reprise.dev/reprise/internal/shim/abi"
 	"reprise.dev/reprise/internal/window"
 )
 
@@ -40,6 +42,22 @@ func TestARequestAtTheEdgeOfALogIsNotTakenForACustomers(t *testing.T) {
 		ledger := connect(tillID+1, nil, taken(10), baseline.Request{Method: method}, taken(20))
 		if w.findRelays(); len(ledger.peers) > 0 != c.doubted {
 			t.Errorf("%s: the ledger's reads are doubted: %v", name, !c.doubted)
+		}
+	}
+}
+
+// A till checks a process that the window lacks. Another such process checks the ledger.
+func TestARequestThatNamesItsSenderIsNotTakenForAnothers(t *testing.T) {
+	const tillID, leftOut = 1, 9
+	for from, doubted := range map[format.ProcessID]bool{leftOut: false, tillID: true, 0: true} {
+		near, far := opening(3, abi.Stream), opening(3, abi.Stream)
+		near.Traits, near.Remote = abi.IsDialled, address("10.0.0.9:80")
+		near.Requests, far.Requests = []baseline.Request{{Method: "/Check", Headed: true}}, []baseline.Request{{Method: "/Check", Headed: from != 0, From: from}}
+		w, ps := changed(lifeOf("till", "h", near), lifeOf("ledger", "h", far))
+		till := w.network.sockets[near].talk
+		ps[0].Process.ID, till.peers = tillID, nil
+		if w.findRelays(); slices.Contains(till.peers, ps[1]) != doubted {
+			t.Errorf("with a header from %d, the till's reads are doubted: %v", from, !doubted)
 		}
 	}
 }
