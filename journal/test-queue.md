@@ -170,6 +170,7 @@ The first two runs shared the machine with other work, at a load of 250 to 370.
 | 6, at a load of up to 640 | Five tests of the agent, those of the archive under the race detector, and `TestHarshStorm` | The machine, by their logs. All failed in the same three minutes, in which etcd elected no leader: their recorders yield to other work. The tests are unchanged. |
 | 6 | `TestSoak`, `TestTwoCallersWhoseHandlersComputeGetTwoCores` | The machine, by inference. At the lowest priority, a recording of one second had no second checkpoint, and a program did not end in two minutes. |
 | 7, at a load of 400 | `TestNewWorkInAssemblyIsAGuess` | [The product](bugs/N-record-fails-to-remove-its-folder.md). |
+| Beside run 7, alone | `TestLarkspurOnKubernetes` | Not known. Its last verdict was `inconclusive`, since the symptom went with a delay of only 1µs, at a load of 300. Run 8 passed. |
 
 ## A starved service's memory
 

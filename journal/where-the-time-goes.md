@@ -311,6 +311,35 @@ So the timers alone would have stopped every rerun of the real run, and the old 
 
 A second rehearsal was given up. At a load of 740 the stock fleet still answered every request, and the recorded one 7% of them. That is [the known overload](bugs/N-recording-overloads-a-busy-fleet.md), made worse by the services' retries.
 
+## The rehearsal on a quiet machine
+
+It was at 2d95634c, with the same five members: 600 processes on 120 hosts, 18 recorders, and three workers of 11 cores. `-traffic 0.18 -compute 0.05` gave 11,750 messages a second, a fifteenth of the full size. It recorded 150 s under faults, and lost two hosts that ran `booking`. Each figure is of one run, and all share 32 cores.
+
+| Step | Outcome |
+|---|---|
+| 30 calm seconds, beside stock Go | Every request was answered. Recording added 2.7 ms to the median, and 5.8 ms at p99. |
+| Under faults | 0.6% went unanswered. |
+| `open`, 7 s after the end | 4.1 s. It listed 3.2% of the time as missing, nearly all for the host that was lost 5 s before the end. Opened again later, it lacked only the lost hosts. |
+| `replay`; `check` | 50 s, and **equal to the live logs**; 38 s |
+| A history while the load lasted | 12 s, and right |
+| Eight more, two at a time | 11 to 30 s, and right |
+| The first `state` | 1 to 2 s, and right |
+| Their reruns | 20 to 96 s. **All eight were `inconclusive`,** though each delay must cure. |
+| The same after two fixes, with no workers and three at a time | 33 to 88 s. **Four were `cured`,** for the story alone. |
+
+The fixes were for [a control that called a left-out replica](bugs/N-a-control-calls-a-process-that-was-left-out.md), and [a health check that was taken for another](bugs/N-a-left-out-callers-request-is-taken-for-anothers.md). The other four rest on these guesses, none of which was followed up:
+
+| Seconds into the faults | The guess |
+|---|---|
+| 55, as a link was cut | At a booking process, "a connection closed earlier than in the recording" |
+| 80, during the cut | At a ledger, under TLS, "bytes were sent before the window and not read within it" |
+| 92, just after it | At a ledger, a booking process's "connection had no tags" |
+| 112 | A booking process sent 33 bytes through DNAT, "that the recording has no answer to" |
+
+The busiest worker held 21 GB at its peak, over all of these; which task that was is not known. `explain`, a later rerun of one story, and a story through a lost host were not asked for here.
+
+**What to expect at full size.** Reruns now end, and whether they give a verdict is the next question. Each widening prepares the stores again, and that grows with the fleet. A story widens because holding other requests back changes which replica its own picks, so giving it its recorded choices would save most of that time.
+
 # A month, and ten times the fleet
 
 These are on paper, from the third run at constant peak. The prices are assumed: $0.0425 for a core-hour, $0.08 for a GB-month of disk, $0.0225 of object storage, and $0.02 for a GB between zones.
