@@ -171,6 +171,7 @@ The first two runs shared the machine with other work, at a load of 250 to 370.
 | 6 | `TestSoak`, `TestTwoCallersWhoseHandlersComputeGetTwoCores` | The machine, by inference. At the lowest priority, a recording of one second had no second checkpoint, and a program did not end in two minutes. |
 | 7, at a load of 400 | `TestNewWorkInAssemblyIsAGuess` | [The product](bugs/N-record-fails-to-remove-its-folder.md). |
 | Beside run 7, alone | `TestLarkspurOnKubernetes` | Not known. Its last verdict was `inconclusive`, since the symptom went with a delay of only 1µs, at a load of 300. Run 8 passed. |
+| 9 | `TestAVerdictHoldsWhateverAProxyHides` | The product: [a fix of that hour](bugs/N-a-control-calls-a-process-that-was-left-out.md) crashed a rerun with all the traffic whose control disagreed. It had been tried only on stories. The run was stopped. |
 
 ## A starved service's memory
 
